@@ -17,30 +17,29 @@ import (
 
 const prefix = "github.com/driftdesk/driftdesk/internal/"
 
-// A table is the packages that docs/architecture.md lists, in order.
+// A table is the folders that docs/architecture.md lists, in order.
 type table []string
 
 func readTable(t *testing.T) (listed table) {
 	page, err := os.ReadFile("../docs/architecture.md")
 	require.NoError(t, err)
-	for _, row := range regexp.MustCompile("(?m)^\\|[^|]*\\| `([^|]+)` \\|").FindAllStringSubmatch(string(page), -1) {
-		listed = append(listed, strings.Split(row[1], "`, `")...)
+	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z]+)` \\|").FindAllStringSubmatch(string(page), -1) {
+		listed = append(listed, row[1])
 	}
 	return listed
 }
 
-// place returns where a package is listed, or else the nearest folder above it, or -1.
+// place returns where a package's folder is listed, or -1.
 func (listed table) place(pkg string) int {
-	if i := slices.Index(listed, pkg); i >= 0 || pkg == "." {
-		return i
-	}
-	return listed.place(path.Dir(pkg))
+	folder, _, _ := strings.Cut(pkg, "/")
+	return slices.Index(listed, folder)
 }
 
 func TestImportsPointDownTheTable(t *testing.T) {
 	listed := readTable(t)
-	for _, pkg := range listed {
-		assert.DirExists(t, pkg)
+	assert.LessOrEqual(t, len(listed), 12)
+	for _, folder := range listed {
+		assert.DirExists(t, folder)
 	}
 	require.NoError(t, fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
 		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") {

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // A rig is qemu-nbd, and a cluster of two sites on loopback whose image is a copy of qemu-nbd's file.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/codec"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
 
 // A use is one way to call the product's codec.

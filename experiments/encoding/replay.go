@@ -14,9 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/codec"
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
 
 const windowsPerAge = 4

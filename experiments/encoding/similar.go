@@ -3,8 +3,8 @@ package main
 import (
 	"encoding/binary"
 
-	"github.com/driftdesk/driftdesk/internal/codec"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
 
 const (

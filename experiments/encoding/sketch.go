@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/driftdesk/driftdesk/internal/codec"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
 
 // A sketch sizes a format that has no decoder. It counts only pages with content, at zstd's "better",

@@ -13,7 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/sim"
+	"github.com/driftdesk/driftdesk/internal/lab/sim"
 )
 
 func main() {

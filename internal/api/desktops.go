@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // troubleAfter is how long a boot must keep failing to be reported. It covers the host's next try.

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // findings holds the desktops of which each statement is true, so that thousands take one sentence.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest) (*apiv1.ForecastMoveResponse, error) {

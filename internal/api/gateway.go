@@ -8,10 +8,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/gateway"
-	"github.com/driftdesk/driftdesk/internal/loop"
-	"github.com/driftdesk/driftdesk/internal/pki"
-	"github.com/driftdesk/driftdesk/internal/site"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/host/gateway"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest) (*apiv1.ListGatewaysResponse, error) {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/roster"
-	"github.com/driftdesk/driftdesk/internal/wan"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
 const maxInvitationLife = 7 * 24 * time.Hour

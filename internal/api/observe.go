@@ -11,9 +11,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/link"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
 )
 
 const (
@@ -121,10 +121,10 @@ func nearest(moves []*apiv1.Move) []*apiv1.Move {
 	return moves[:min(len(moves), shownMoves)]
 }
 
-func describeLoad(l link.Load) *apiv1.LinkLoad {
+func describeLoad(l uplink.Load) *apiv1.LinkLoad {
 	out := &apiv1.LinkLoad{
-		Capacity: uint64(l.Capacity), Moves: uint64(l.Classes[link.Move] + l.Classes[link.Cutover]),
-		CopyingAhead: uint64(l.Classes[link.Ahead]), Users: uint64(l.Classes[link.Users]), FromSites: map[string]uint64{},
+		Capacity: uint64(l.Capacity), Moves: uint64(l.Classes[uplink.Move] + l.Classes[uplink.Cutover]),
+		CopyingAhead: uint64(l.Classes[uplink.Ahead]), Users: uint64(l.Classes[uplink.Users]), FromSites: map[string]uint64{},
 	}
 	for site, rate := range l.From {
 		out.FromSites[string(site)] = uint64(rate)

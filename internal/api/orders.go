@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // order wraps a command with the event that says who asked for it. A user's subject is always their desktop.

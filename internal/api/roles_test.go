@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/pki"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // procedures returns every procedure's path by its name.

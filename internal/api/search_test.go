@@ -10,8 +10,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func pageOf(state *ledger.State, q *apiv1.SearchDesktopsRequest) *apiv1.SearchDesktopsResponse {

@@ -18,17 +18,17 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/console"
-	"github.com/driftdesk/driftdesk/internal/cork"
-	"github.com/driftdesk/driftdesk/internal/depot"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/link"
-	"github.com/driftdesk/driftdesk/internal/pki"
-	"github.com/driftdesk/driftdesk/internal/precopy"
-	"github.com/driftdesk/driftdesk/internal/roster"
-	"github.com/driftdesk/driftdesk/internal/site"
+	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
 )
 
 const (
@@ -62,10 +62,10 @@ type Config struct {
 	Lags func(desktop string) map[cluster.Site]precopy.Lag
 
 	// Load returns what the uplink carries, if this node schedules it.
-	Load func() (out, in link.Load, ok bool)
+	Load func() (out, in uplink.Load, ok bool)
 
 	// Uplink returns the policy in force for this site's uplink.
-	Uplink func() link.Policy
+	Uplink func() uplink.Policy
 
 	// AttachDisk serves NBD on conn until it ends. It is called only on the desktop's host.
 	// The caller dials again after any error but a *connect.Error that refuses it.

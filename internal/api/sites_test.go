@@ -10,7 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // An adrift node answers as one does that took a call and then lost its quorum.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/ledger"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // layersWithin is how long a node has to list its layers. It leaves its site the time to answer without it.

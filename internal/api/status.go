@@ -6,7 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {

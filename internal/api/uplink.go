@@ -6,9 +6,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/config"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/link"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
 )
 
 func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*apiv1.SetUplinkResponse, error) {
@@ -26,5 +26,5 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 		return nil, err
 	}
 	policy := s.Uplink()
-	return &apiv1.SetUplinkResponse{Mbit: float64(policy.Rate) / link.Mbit, CopyAhead: policy.CopyAhead}, nil
+	return &apiv1.SetUplinkResponse{Mbit: float64(policy.Rate) / uplink.Mbit, CopyAhead: policy.CopyAhead}, nil
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/precopy"
-	"github.com/driftdesk/driftdesk/internal/site"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/move/precopy"
 )
 
 // verdictWithin outlasts a freeze, and the way back of its verdict.

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
-	"github.com/driftdesk/driftdesk/internal/nbd/nbdtest"
 )
 
 func alice() *apiv1.Desktop {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftdesk/driftdesk/internal/cli/show"
-	"github.com/driftdesk/driftdesk/internal/follow"
-	gateway "github.com/driftdesk/driftdesk/internal/gateway/client"
-	"github.com/driftdesk/driftdesk/internal/pki"
+	"github.com/driftdesk/driftdesk/internal/api/follow"
+	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
-	"github.com/driftdesk/driftdesk/internal/console"
+	"github.com/driftdesk/driftdesk/internal/api/console"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
 func newConsoleCommand() *cobra.Command {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
-	"github.com/driftdesk/driftdesk/internal/sheet"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/sheet"
 )
 
 // callsAtOnce bounds a command that makes a call for each of many desktops.

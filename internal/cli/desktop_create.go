@@ -10,10 +10,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/config"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 const (

@@ -15,11 +15,11 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/image"
-	"github.com/driftdesk/driftdesk/internal/image/qcow2"
-	"github.com/driftdesk/driftdesk/internal/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+	"github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 )
 
 func newDesktopExportCommand() *cobra.Command {

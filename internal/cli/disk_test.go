@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/nbd"
-	"github.com/driftdesk/driftdesk/internal/nbd/nbdtest"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
 )
 
 // serve starts disk serve, and returns the URI that it printed and a channel for how it ended.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftdesk/driftdesk/internal/cli/show"
-	"github.com/driftdesk/driftdesk/internal/config"
-	"github.com/driftdesk/driftdesk/internal/doctor"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/doctor"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 func newDoctorCommand() *cobra.Command {

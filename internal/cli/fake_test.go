@@ -19,8 +19,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/nbd"
-	"github.com/driftdesk/driftdesk/internal/nbd/nbdtest"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftdesk/driftdesk/internal/cli/show"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/lab"
 	"github.com/driftdesk/driftdesk/internal/lab/demo"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/progress"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
 )
 
 func newMoveCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
 // forecast is "move --dry-run". It fails as the move would, if that would be refused.

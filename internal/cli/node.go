@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
-	"github.com/driftdesk/driftdesk/internal/site"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
 func newPrepareCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 const clientVariable = "DRIFTDESK_CLIENT"

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
-	"github.com/driftdesk/driftdesk/internal/release"
 )
 
 // Run carries out a command line, without the program's name, and returns its exit code.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // clientOutFlag adds --out to a command that issues a client file. The function returns where to report that.

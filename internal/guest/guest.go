@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
-	"github.com/driftdesk/driftdesk/internal/memory"
 )
 
 // ErrUnfit means that this node cannot continue a guest from the state that another has saved.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 const (

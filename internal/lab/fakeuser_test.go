@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/apptest"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/screen"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // fakeTrip is the round trip to a desktop at another site.

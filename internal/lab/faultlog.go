@@ -5,11 +5,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // A loggedFault is one that an operator injected. Only a fault on a node and a site's isolation can explain a stop.

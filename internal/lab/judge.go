@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 )

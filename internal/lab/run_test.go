@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
-	"github.com/driftdesk/driftdesk/internal/image"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/tape"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
 )
 
 // A recording is a trace that some of a run's desktops replay.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
-	"github.com/driftdesk/driftdesk/internal/image"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func TestATraceGivesTheSizesAndTheBaseImage(t *testing.T) {

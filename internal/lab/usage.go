@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	gateway "github.com/driftdesk/driftdesk/internal/gateway/client"
+	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/screen"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/consensus"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/handoff"
 )
 
 const awakeEvery = 50 * time.Millisecond

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/loop"
-	"github.com/driftdesk/driftdesk/internal/pki"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/host/gateway"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {

@@ -3,10 +3,10 @@ package node
 import (
 	"reflect"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/handoff"
-	"github.com/driftdesk/driftdesk/internal/machine"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
 // A Hook is called at each step of a cutover, from any goroutine, and the step waits for it.

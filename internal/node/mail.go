@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"log/slog"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway"
-	"github.com/driftdesk/driftdesk/internal/link"
-	"github.com/driftdesk/driftdesk/internal/precopy"
-	"github.com/driftdesk/driftdesk/internal/roster"
-	"github.com/driftdesk/driftdesk/internal/site"
-	"github.com/driftdesk/driftdesk/internal/wan"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/host/gateway"
+	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
 // The first byte of a message says which part of the node it is for.
@@ -27,7 +27,7 @@ const (
 type mail struct {
 	self      cluster.Member
 	site      *site.Handle
-	link      *link.Link
+	link      *uplink.Link
 	receiver  *precopy.Receiver
 	gateway   *gateway.Gateway
 	members   *roster.Keeper

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/metrics"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/node/metrics"
 )
 
 // answerWithin is how long the site's loop may be busy before the daemon counts as stuck.

@@ -18,29 +18,29 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api"
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
-	"github.com/driftdesk/driftdesk/internal/depot"
-	"github.com/driftdesk/driftdesk/internal/gateway"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/release"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
-	"github.com/driftdesk/driftdesk/internal/image"
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/link"
-	"github.com/driftdesk/driftdesk/internal/machine"
-	"github.com/driftdesk/driftdesk/internal/metrics"
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/pki"
-	"github.com/driftdesk/driftdesk/internal/precopy"
-	"github.com/driftdesk/driftdesk/internal/release"
-	"github.com/driftdesk/driftdesk/internal/roster"
-	"github.com/driftdesk/driftdesk/internal/site"
-	"github.com/driftdesk/driftdesk/internal/standby"
-	"github.com/driftdesk/driftdesk/internal/vfs"
-	"github.com/driftdesk/driftdesk/internal/wan"
+	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/host/gateway"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/standby"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/node/metrics"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 type node struct {
@@ -220,7 +220,7 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.mail.site, n.mail.link = handle, link.New(link.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
+	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(filepath.Join(n.cfg.DataDir, "standbys"), int64(n.cfg.StandbyQuota), handle, n.log); err != nil {
 		return errors.Join(err, handle.Close())
 	}
@@ -266,10 +266,10 @@ func (n *node) erase(e ledger.Erasure) error {
 	return n.curator.Erase(e.Layer)
 }
 
-func (n *node) uplink() (scheduler cluster.Node, _ link.Policy) {
-	var uplink ledger.Uplink
-	n.site.Do(func() { scheduler, uplink = n.site.Agent.Leader(), n.site.Agent.State().Uplink })
-	return scheduler, link.Policy{Rate: int64(cmp.Or(uplink.Mbit, float64(n.cfg.UplinkMbit)) * link.Mbit), CopyAhead: !uplink.NoCopyAhead}
+func (n *node) uplink() (scheduler cluster.Node, _ uplink.Policy) {
+	var set ledger.Uplink
+	n.site.Do(func() { scheduler, set = n.site.Agent.Leader(), n.site.Agent.State().Uplink })
+	return scheduler, uplink.Policy{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * uplink.Mbit), CopyAhead: !set.NoCopyAhead}
 }
 
 func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Control, error)) {

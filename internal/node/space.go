@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/ledger"
-	"github.com/driftdesk/driftdesk/internal/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 const measureSpaceEvery = time.Second

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
 // A witness shows that the data folder is as an earlier daemon left it (X2). That is so if the machine

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 

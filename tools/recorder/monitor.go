@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/qmp"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 )
 
 // A monitor stops and starts a guest. A stopped guest's clock stands still.

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 )
 
 const (

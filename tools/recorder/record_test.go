@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 )
 
 func TestReplayingARecordingGivesTheLastMemory(t *testing.T) {

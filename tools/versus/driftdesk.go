@@ -10,10 +10,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
-	"github.com/driftdesk/driftdesk/internal/image"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A match is the contenders on one kind of link. All their desktops work throughout, and one moves at a time.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/driftdesk/driftdesk/internal/qmp"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 )
 
 const driftdeskName = "driftdesk"

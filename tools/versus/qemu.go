@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
-	"github.com/driftdesk/driftdesk/internal/qmp"
 	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 

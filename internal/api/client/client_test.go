@@ -15,7 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
-	"github.com/driftdesk/driftdesk/internal/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
 
 // Disk opens a desktop's disk as a device that follows the desktop wherever it goes. The

@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/hashtree"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // Export writes a desktop's disk, as it was at one moment, to what begin returns, which must read as zeros.

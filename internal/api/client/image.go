@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/image"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 // A Source is a disk's content, such as an *image.Source. Extents may be called more than once.

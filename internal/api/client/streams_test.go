@@ -16,9 +16,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/image"
-	"github.com/driftdesk/driftdesk/internal/nbd"
-	"github.com/driftdesk/driftdesk/internal/nbd/nbdtest"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 // A flaky node reports one round on each stream, and ends the first two streams badly.

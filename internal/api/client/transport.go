@@ -17,8 +17,8 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/cork"
-	"github.com/driftdesk/driftdesk/internal/pki"
+	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // A node that is dead, paused or cut off is given up on within five seconds.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 // maxInbox is how many packets wait for a guest that is busy or stopped. Newer ones push older ones out.

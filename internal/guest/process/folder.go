@@ -21,9 +21,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
-	"github.com/driftdesk/driftdesk/internal/memory"
 )
 
 // Each guest has a folder, named by its ID, with these files.
@@ -47,7 +48,7 @@ func Check(c guest.Config, tracker string) error {
 	if len(c.Args) > maxArgs {
 		return fmt.Errorf("the guest's settings take %d bytes, and may take %d", len(c.Args), maxArgs)
 	}
-	return memory.CheckSize(c.MemoryBytes)
+	return page.CheckMemorySize(c.MemoryBytes)
 }
 
 // Create makes a guest's folder under root, and calls start with it. After an error the folder is gone.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
-	"github.com/driftdesk/driftdesk/internal/memory"
 )
 
 // A guest answers each connection to its socket with one byte of version, which carries

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
-	"github.com/driftdesk/driftdesk/internal/memory"
 )
 
 // handovers has what a guest of each released version says of two tracked pages. An entry is never changed, and stays for one more release.

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 const streamBuffer = 256 << 10

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // streamOf returns what QEMU saves of one block. A page is filled with its byte, and one of zeros is sent as that byte.

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
-	"github.com/driftdesk/driftdesk/internal/nbd"
 )
 
 // drainWithin is how long a stopped guest waits for its disk. QEMU cannot be resumed until it has every answer.

@@ -12,9 +12,9 @@ import (
 	"os/exec"
 	"strings"
 
-	"github.com/driftdesk/driftdesk/internal/config"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // Command names this kind of guest. It is the single argument with which a driver starts the running executable, which must then call Main.

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
-	"github.com/driftdesk/driftdesk/internal/qmp"
 )
 
 const (

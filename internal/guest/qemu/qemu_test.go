@@ -16,15 +16,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/lab/smallguest"
-	"github.com/driftdesk/driftdesk/internal/nbd"
-	"github.com/driftdesk/driftdesk/internal/nbd/nbdtest"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 const patience = 5 * time.Minute

@@ -3,9 +3,9 @@ package qemu
 import (
 	"unsafe"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // Reserve is how much of a desktop's memory, at its end, is the supervisor's and not the virtual machine's.

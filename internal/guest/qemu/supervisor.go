@@ -7,11 +7,11 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
-	"github.com/driftdesk/driftdesk/internal/memory"
-	"github.com/driftdesk/driftdesk/internal/nbd"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 // A spec is what a driver tells a supervisor. Its Dir is the guest's own folder.

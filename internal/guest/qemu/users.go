@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // The services, by their numbers.

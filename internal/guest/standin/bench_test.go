@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 func proceed() error { return nil }

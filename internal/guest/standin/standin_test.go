@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
-	"github.com/driftdesk/driftdesk/internal/memory"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 func TestMove(t *testing.T) {

@@ -3,8 +3,8 @@ package standin
 import (
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"

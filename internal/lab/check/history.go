@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 const never = clock.Time(math.MaxInt64)

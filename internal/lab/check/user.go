@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/screen"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // A User is all that a desktop's user sent to its screen and got from it, on one connection after another.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/apptest"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/screen"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // A typist is the story's user, connected to the real service through b/2.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/access"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
 
 // laptop is the commuter's machine.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/cli/show"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
 // A trip is one move, as the cluster and the client saw it.

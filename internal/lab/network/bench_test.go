@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 var distant = Link{Mbit: 100, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A Roamer is a user's machine, whose distance from each site can change. Its packets cross its own link and

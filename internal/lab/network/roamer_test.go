@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func TestARoamerIsAsFarFromEachSiteAsItIsPlaced(t *testing.T) {

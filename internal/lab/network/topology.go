@@ -10,7 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // Site i is 10.201.i.0/24. Its nodes count from .1, and its router is .254.

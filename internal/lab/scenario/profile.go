@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/config"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 const (

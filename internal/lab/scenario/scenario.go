@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A Scenario is a valid description of a world, with its defaults filled in and its names resolved.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 const longestDuration = 1000 * time.Hour

@@ -14,9 +14,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/reexec"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // The keeper is the background process that holds a cluster from Up to Down. It

@@ -16,9 +16,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/config"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 var oneSite = []Site{{Name: "north", Nodes: 3, Link: network.Link{Mbit: 100}}}

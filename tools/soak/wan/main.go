@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 )
 

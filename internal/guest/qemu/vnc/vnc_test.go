@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 func TestTheStateFitsAConnection(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 func TestAnotherMachinesInstantsKeepTheirOrderAndComeWithinAMillisecond(t *testing.T) {

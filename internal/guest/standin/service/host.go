@@ -5,12 +5,12 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/driftdesk/driftdesk/internal/clock"
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
-	"github.com/driftdesk/driftdesk/internal/gateway/stream"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+	"github.com/driftdesk/driftdesk/internal/net/users/stream"
 )
 
 const maxApps = 16

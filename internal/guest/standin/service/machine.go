@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 // A machine is one app's place in a Host. It implements Machine.

@@ -8,8 +8,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
-	"github.com/driftdesk/driftdesk/internal/gateway/session"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 )
 
 // A converter writes each frame when it is full, and dates a tick's frames once it knows how many records the tick has.

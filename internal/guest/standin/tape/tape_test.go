@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/driftdesk/driftdesk/internal/page"
-	"github.com/driftdesk/driftdesk/internal/trace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 )
 
 const pages = 8

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // ExtentBlocks is how many slots lie next to each other on the disk, from each multiple of it.

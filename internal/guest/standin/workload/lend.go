@@ -1,6 +1,6 @@
 package workload
 
-import "github.com/driftdesk/driftdesk/internal/page"
+import "github.com/driftdesk/driftdesk/internal/base/page"
 
 // Pages returns how many pages, from the first, are the workload's own.
 func (w *Workload) Pages() int { return w.pages - w.s.Memory.Lent }

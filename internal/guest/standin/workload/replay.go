@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/page"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // A Tape is a recording of a memory and its writes, as a *tape.Tape has it.

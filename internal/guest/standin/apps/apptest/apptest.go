@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 // A Machine runs one app. Its memory is at a new address after Move.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/apptest"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 const desktopMemory = 1 << 20

@@ -6,8 +6,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 // saveInterval is the least time between the starts of two saves.

@@ -7,8 +7,8 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
-	"github.com/driftdesk/driftdesk/internal/page"
 )
 
 // App is the service "web".

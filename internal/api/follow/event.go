@@ -1,0 +1,67 @@
+package follow
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A Kind says what an Event is about, and which of its fields are set.
+type Kind uint8
+
+// The kinds of event.
+const (
+	Located   Kind = iota + 1 // the desktop is at Site: first of all, and whenever that changes
+	Entered                   // connections now go through Site's gateways
+	Measured                  // once an Interval: the desktop, at Site, is RoundTrip away through the gateway
+	Hinted                    // the desktop is being copied ahead to Site, which is RoundTrip away
+	Requested                 // the cluster has taken on a move to Site, which is RoundTrip away
+	Arrived                   // that Move has ended at Site
+	Refused                   // a move to Site came to nothing because of Err, and is not asked for again before Retry
+	Silent                    // the desktop has stopped answering, because of Err; connections wait
+	Answering                 // it answers again
+	Rebooted                  // the desktop has lost its memory, and with it every connection
+	Dropped                   // a connection that Serve took has failed with Err
+)
+
+// An Event is something that a user might be shown.
+type Event struct {
+	Kind      Kind
+	Site      cluster.Site
+	RoundTrip time.Duration
+	Move      *apiv1.Move
+	Err       error
+	Retry     time.Duration
+}
+
+// String returns a sentence for the user.
+func (e Event) String() string {
+	away := fmt.Sprintf("%d ms away", max(e.RoundTrip.Round(time.Millisecond).Milliseconds(), 1))
+	switch e.Kind {
+	case Located:
+		return fmt.Sprintf("the desktop is at %s", e.Site)
+	case Entered:
+		return fmt.Sprintf("connected through %s", e.Site)
+	case Measured:
+		return fmt.Sprintf("the desktop is %s", away)
+	case Hinted:
+		return fmt.Sprintf("%s is getting closer (%s), so the desktop is being copied ahead", e.Site, away)
+	case Requested:
+		return fmt.Sprintf("asked for the desktop to move to %s, %s", e.Site, away)
+	case Arrived:
+		return fmt.Sprintf("the move to %s is done, with a freeze of %d ms", e.Site, e.Move.GetFreeze().AsDuration().Milliseconds())
+	case Refused:
+		return fmt.Sprintf("the desktop cannot move to %s: %s; trying again in %v", e.Site, client.Message(e.Err), max(e.Retry.Round(time.Second), time.Second))
+	case Silent:
+		return fmt.Sprintf("the desktop does not answer, and connections are waiting: %s", client.Message(e.Err))
+	case Answering:
+		return "the desktop answers again"
+	case Rebooted:
+		return "the desktop has rebooted: what it had not saved to its disk is lost, and its connections have ended; new ones will work"
+	default:
+		return fmt.Sprintf("a connection has failed: %s", client.Message(e.Err))
+	}
+}

@@ -1,0 +1,117 @@
+// Package follow is a user's side of Driftdesk: connections to a desktop through the nearest
+// site, and the requests that make the desktop follow. Package policy makes the decisions.
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// DefaultInterval suits a person who walks, cycles or takes a train.
+const DefaultInterval = time.Second
+
+// Config says which desktop a Session reaches, and how.
+type Config struct {
+	Desktop  string
+	Settings config.Client // a user's, or an admin's
+
+	// Dial opens every socket, TCP and UDP. If it is nil, Settings.Dial does.
+	Dial client.Dialer
+
+	// Interval is the unit of all the policy's waits, so a shorter one suits a faster commute. Zero means DefaultInterval.
+	Interval time.Duration
+
+	// Stay leaves the desktop where it is. The Session still enters at the nearest site.
+	Stay bool
+
+	// Notify, unless it is nil, is given one event at a time, until Close and Serve have returned. It must not block or call Close.
+	Notify func(Event)
+}
+
+// A Session carries any number of connections to one desktop, and keeps that desktop near. It is safe for concurrent use.
+type Session struct {
+	cfg     Config
+	api     *client.Client
+	gateway *gateway.Client
+
+	stop      context.CancelFunc
+	steering  sync.WaitGroup
+	notifying sync.Mutex
+	refusal   atomic.Pointer[error] // the API's, if that ended the Session
+}
+
+// Open returns once a gateway has accepted the token. The desktop need not be running. ctx bounds only the call.
+func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
+	if cfg.Interval < 0 {
+		return nil, errors.New("the interval is negative")
+	}
+	if cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval); cfg.Dial == nil {
+		cfg.Dial = cfg.Settings.Dial
+	}
+	s := &Session{cfg: cfg, api: client.New(cfg.Settings, client.WithDialer(cfg.Dial))}
+	defer func() {
+		if err != nil {
+			s.api.Close()
+		}
+	}()
+	found, err := s.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: cfg.Desktop})
+	if err != nil {
+		return nil, err
+	}
+	s.gateway, err = gateway.Open(ctx, gateway.Config{Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial})
+	if err != nil {
+		return nil, err
+	}
+	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	helm := newHelm(s, found.GetDesktop())
+	s.steering.Go(func() { helm.run(ctx) })
+	return s, nil
+}
+
+// Dial connects to one of the desktop's services, and waits if it is not running. The errors are those of package gateway/client.
+func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
+	return s.gateway.Dial(ctx, service)
+}
+
+// Done is closed when the Session has been closed, or its token no longer opens the desktop.
+func (s *Session) Done() <-chan struct{} { return s.gateway.Done() }
+
+// Err is nil until Done is closed. Then it is net.ErrClosed, a gateway's refusal of the token, which wraps
+// pki.ErrExpired or pki.ErrRevoked if either is the cause, or the API's refusal. Either may be the first to tell of a deletion.
+func (s *Session) Err() error {
+	err := s.gateway.Err()
+	if refusal := s.refusal.Load(); err != nil && refusal != nil {
+		err = *refusal
+	} else if !errors.Is(err, gateway.ErrRevoked) || errors.Is(err, pki.ErrExpired) || errors.Is(err, pki.ErrRevoked) {
+		return err
+	}
+	return fmt.Errorf("the desktop has been deleted, or is no longer yours: %w", err)
+}
+
+// Close ends every connection. A move that has been requested goes on.
+func (s *Session) Close() error {
+	s.stop()
+	s.steering.Wait()
+	defer s.api.Close()
+	return s.gateway.Close()
+}
+
+func (s *Session) notify(e Event) {
+	s.notifying.Lock()
+	defer s.notifying.Unlock()
+	if s.cfg.Notify != nil {
+		s.cfg.Notify(e)
+	}
+}

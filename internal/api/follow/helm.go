@@ -1,0 +1,183 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/follow/policy"
+	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// probeWithin leaves time for a probe's repeats, and for a site's other gateways.
+const probeWithin = time.Second
+
+// A helm carries out a policy's orders. Its fields belong to the goroutine of run.
+type helm struct {
+	*Session
+	policy    *policy.Policy
+	place     gateway.Place
+	reports   chan func()
+	errands   sync.WaitGroup
+	supersede context.CancelFunc // the latest move
+	silence   silence
+}
+
+func newHelm(s *Session, d *apiv1.Desktop) *helm {
+	h := &helm{Session: s, reports: make(chan func()), supersede: func() {}}
+	h.place = gateway.Place{Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch())}
+	h.policy = policy.New(s.gateway.Sites(), s.gateway.Gateway().Site(), h.place.Site, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if s.cfg.Stay {
+		h.policy.Stay()
+	}
+	return h
+}
+
+func (h *helm) run(ctx context.Context) {
+	defer h.errands.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.notify(Event{Kind: Located, Site: h.place.Site})
+	h.notify(Event{Kind: Entered, Site: h.gateway.Gateway().Site()})
+	for ticks := time.Tick(h.cfg.Interval); ; {
+		place, changed := h.gateway.Place()
+		h.locate(place)
+		select {
+		case <-ticks:
+			h.tick(ctx)
+		case report := <-h.reports:
+			report()
+		case <-changed:
+		case <-h.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *helm) locate(place gateway.Place) {
+	if place.Epoch < h.place.Epoch {
+		return
+	}
+	was := h.place
+	if h.place = place; place.Reboots > was.Reboots {
+		h.notify(Event{Kind: Rebooted})
+	}
+	if place.Site != was.Site {
+		h.policy.DesktopAt(place.Site)
+		h.notify(Event{Kind: Located, Site: place.Site})
+	}
+}
+
+func (h *helm) tick(ctx context.Context) {
+	h.listen(ctx)
+	orders := h.policy.Tick()
+	for _, site := range orders.Probe {
+		h.errands.Go(func() { h.probe(ctx, site) })
+	}
+	if orders.Use != "" {
+		h.errands.Go(func() { h.use(ctx, orders.Use) })
+	}
+	if orders.Hint != "" {
+		h.errands.Go(func() { h.hint(ctx, orders.Hint) })
+	}
+	if orders.Move != "" {
+		h.supersede()
+		latest, cancel := context.WithCancel(ctx)
+		h.supersede = cancel
+		from := h.place.Epoch
+		h.errands.Go(func() { h.move(ctx, latest, orders.Move, from) })
+	}
+}
+
+// report has run call f, unless ctx ends first.
+func (h *helm) report(ctx context.Context, f func()) {
+	select {
+	case h.reports <- func() {
+		if ctx.Err() == nil {
+			f()
+		}
+	}:
+	case <-ctx.Done():
+	}
+}
+
+func (h *helm) probe(ctx context.Context, site cluster.Site) {
+	brief, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	if trip, err := h.gateway.Probe(brief, site); err == nil {
+		h.report(ctx, func() { h.policy.Measured(site, trip) })
+	} else {
+		h.report(ctx, func() { h.policy.Missed(site) })
+	}
+}
+
+func (h *helm) use(ctx context.Context, site cluster.Site) {
+	err := h.gateway.Use(ctx, site)
+	h.report(ctx, func() {
+		if h.policy.Using(h.gateway.Gateway().Site()); err == nil {
+			h.notify(Event{Kind: Entered, Site: site})
+		}
+	})
+}
+
+func (h *helm) hint(ctx context.Context, site cluster.Site) {
+	_, err := h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site)})
+	h.report(ctx, func() {
+		if err != nil {
+			h.policy.HintDeclined(site, h.ticks(client.RetryAfter(err)))
+		} else {
+			h.notify(Event{Kind: Hinted, Site: site, RoundTrip: h.policy.RoundTrip(site)})
+		}
+	})
+}
+
+// move asks for a move of the desktop, which was in the given epoch, and sees it to its end.
+// Once a later move has been ordered, latest ends. Then all that still matters of this one is whether it arrived.
+func (h *helm) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch) {
+	answer, err := h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to)})
+	move := answer.GetMove()
+	if err == nil && move.GetState() != apiv1.MoveState_MOVE_STATE_SKIPPED {
+		h.report(ctx, func() { h.notify(Event{Kind: Requested, Site: to, RoundTrip: h.policy.RoundTrip(to)}) })
+		move, err = h.api.FollowMove(ctx, h.cfg.Desktop, move.GetId(), nil)
+	}
+	h.report(latest, func() {
+		var retry policy.Ticks
+		switch move.GetState() {
+		case apiv1.MoveState_MOVE_STATE_ARRIVED, apiv1.MoveState_MOVE_STATE_SKIPPED:
+			h.arrive(to, from)
+			return
+		case apiv1.MoveState_MOVE_STATE_REFUSED, apiv1.MoveState_MOVE_STATE_FAILED:
+			retry = h.policy.MoveRefused(to)
+		default:
+			retry = h.policy.MoveDeclined(h.ticks(client.RetryAfter(err)))
+		}
+		err = cmp.Or(err, errors.New(move.GetReason()))
+		h.notify(Event{Kind: Refused, Site: to, Move: move, Err: err, Retry: time.Duration(retry) * h.cfg.Interval})
+	})
+	if move.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED {
+		h.report(ctx, func() { h.notify(Event{Kind: Arrived, Site: to, Move: move}) })
+	}
+}
+
+func (h *helm) arrive(to cluster.Site, from cluster.Epoch) {
+	switch {
+	case h.place.Site == to:
+	case h.place.Epoch == from: // no packet has come from there yet, and a stopped desktop sends none
+		h.locate(gateway.Place{Site: to, Epoch: from + 1, Reboots: h.place.Reboots})
+	default: // it has been moved on already
+		h.policy.MoveDeclined(0)
+	}
+}
+
+// ticks rounds up.
+func (h *helm) ticks(d time.Duration) policy.Ticks {
+	return policy.Ticks((d + h.cfg.Interval - 1) / h.cfg.Interval)
+}

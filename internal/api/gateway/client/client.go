@@ -1,0 +1,241 @@
+// Package client is a user's end of the connections to one desktop.
+//
+// They go through one gateway at a time. When that falls silent, cannot reach the desktop, forgets the client or sees it
+// at a new address, the Client makes a link with another of the same site, and the connections notice only a delay.
+// At the desktop's own site it prefers the desktop's own node, which saves a hop each way.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+)
+
+const (
+	// linger bounds how long Close waits for what has been written.
+	linger = 2 * time.Second
+
+	maxDeferred = 64
+)
+
+// Why a connection fails, or cannot be made.
+var (
+	ErrRebooted  = session.ErrRebooted
+	ErrForgotten = session.ErrForgotten
+	ErrNoService = session.ErrNoService
+	ErrFull      = session.ErrFull
+
+	// ErrRevoked comes with pki.ErrExpired or pki.ErrRevoked, if either is the cause.
+	ErrRevoked = errors.New("the gateway refuses the token")
+)
+
+// Config says which desktop a Client reaches, and how.
+type Config struct {
+	Desktop string
+	API     apiv1.DriftdeskServiceClient // lists the gateways
+	Token   string                       // the one that API bears
+
+	// Site is where to enter at first. If it is empty, that is the site that answers first.
+	Site cluster.Site
+
+	// Dial opens UDP sockets. If it is nil, the system's dialer does.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Place is where a desktop runs.
+type Place struct {
+	Site    cluster.Site
+	Epoch   cluster.Epoch
+	Reboots int // that this Client has seen
+}
+
+// A Client carries any number of connections to one desktop. It is safe for concurrent use.
+type Client struct {
+	cfg      Config
+	gateways map[cluster.Site][]*apiv1.Gateway
+	life     context.Context
+	end      context.CancelCauseFunc
+	workers  sync.WaitGroup
+	timer    *time.Timer
+	waiting  atomic.Int32 // calls of do
+
+	mu       sync.Mutex // guards the rest, and the pipes of the connections
+	session  *session.Client
+	link     *link
+	wakeAt   clock.Time // of the timer
+	deferred int        // calls of do since the last that sent
+	mending  bool       // a link is being made to replace this one
+	host     cluster.Node
+	place    Place
+	moved    chan struct{}
+	flushed  chan struct{} // made by Close
+}
+
+// Open returns once a gateway has accepted the token. The desktop need not be running. ctx bounds only the call.
+func Open(ctx context.Context, cfg Config) (*Client, error) {
+	if len(cfg.Token) > access.MaxToken {
+		return nil, fmt.Errorf("the token is %d bytes long, and a gateway takes at most %d", len(cfg.Token), access.MaxToken)
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = new(net.Dialer).DialContext
+	}
+	listed, err := cfg.API.ListGateways(ctx, &apiv1.ListGatewaysRequest{Name: cfg.Desktop})
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		cfg: cfg, gateways: map[cluster.Site][]*apiv1.Gateway{}, timer: time.NewTimer(0),
+		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}),
+	}
+	for _, g := range listed.GetGateways() {
+		site := cluster.Node(g.GetNode()).Site()
+		c.gateways[site] = append(c.gateways[site], g)
+	}
+	c.life, c.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	site := cfg.Site
+	if site == "" {
+		site, err = c.nearest(ctx)
+	}
+	if err == nil {
+		err = c.Use(ctx, site)
+	}
+	if err != nil {
+		c.end(err)
+		return nil, err
+	}
+	c.workers.Go(c.keepTime)
+	return c, nil
+}
+
+func (c *Client) keepTime() {
+	for {
+		select {
+		case <-c.timer.C:
+			c.do(func() { c.wakeAt = 0 })
+		case <-c.life.Done():
+			return
+		}
+	}
+}
+
+// do calls f with the lock held, and then sends whatever is due. While other calls are
+// waiting it leaves that to them, up to a point, so that busy connections share packets.
+func (c *Client) do(f func()) {
+	c.waiting.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+	if c.deferred++; c.waiting.Add(-1) > 0 && c.deferred < maxDeferred || c.life.Err() != nil {
+		return
+	}
+	c.deferred = 0
+	now := clock.Now()
+	c.session.Step(now, func(packet []byte) { c.link.carry(now, packet) })
+	c.review(now)
+	if deadline := c.session.Deadline(); c.wakeAt == 0 || deadline < c.wakeAt {
+		c.wakeAt = deadline
+		c.timer.Reset(deadline.Sub(now))
+	}
+	if c.flushed != nil && c.session.Flushed() {
+		notify(c.flushed)
+	}
+}
+
+// notify leaves a token in a channel that has room for one.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// hear acts on a message that came by l, with the lock held.
+func (c *Client) hear(l *link, m access.Message) {
+	l.unanswered = 0
+	if err := m.Err(); err != nil {
+		c.stop(fmt.Errorf("%w: %w", ErrRevoked, err))
+	} else if m.Verb == access.Pending {
+		l.pending = cmp.Or(l.pending, clock.Now())
+	} else if m.Verb == access.Carry {
+		if m.Name != "" { // the host's; the gateway's own advice has none
+			l.pending, l.patience = 0, leastPatience
+		}
+		if c.session.Receive(clock.Now(), m.Body); c.session.Epoch() > c.place.Epoch {
+			close(c.moved)
+			c.host = cluster.Node(m.Name)
+			c.place, c.moved = Place{c.host.Site(), c.session.Epoch(), c.session.Reboots()}, make(chan struct{})
+		}
+	}
+}
+
+// stop ends the Client, with the lock held.
+func (c *Client) stop(err error) {
+	if c.life.Err() == nil {
+		c.end(err)
+		c.session.Fail(err)
+		c.link.socket.Close()
+	}
+}
+
+// Gateway returns the node that the connections go through.
+func (c *Client) Gateway() cluster.Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.link.node
+}
+
+// Place returns where the desktop was last heard from, which is zero at first, and a channel that is closed when that changes.
+func (c *Client) Place() (Place, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.place, c.moved
+}
+
+// RoundTrip returns the smoothed round trip to the desktop, or zero if the path is new.
+func (c *Client) RoundTrip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.RoundTrip()
+}
+
+// Silence returns how long ago the desktop last answered. A running one does so every second.
+func (c *Client) Silence() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return clock.Now().Sub(c.session.Heard())
+}
+
+// Done is closed when the Client has been closed, or its token refused.
+func (c *Client) Done() <-chan struct{} { return c.life.Done() }
+
+// Err says why Done is closed: net.ErrClosed or ErrRevoked. It is nil until then.
+func (c *Client) Err() error { return context.Cause(c.life) }
+
+// Close waits briefly for what has been written to arrive, and then ends every connection.
+func (c *Client) Close() error {
+	flushed := make(chan struct{}, 1)
+	c.do(func() { c.flushed = flushed })
+	select {
+	case <-flushed:
+	case <-c.life.Done():
+	case <-time.After(linger):
+	}
+	c.do(func() {
+		c.link.carry(clock.Now(), c.session.Farewell())
+		c.stop(net.ErrClosed)
+	})
+	c.workers.Wait()
+	return nil
+}

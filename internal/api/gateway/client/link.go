@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+)
+
+const (
+	// A gateway has failed when it has answered none of silentPackets for silentFor and two round trips.
+	// One that is waiting for the desktop says so sooner.
+	silentFor     = 400 * time.Millisecond
+	silentPackets = 4
+
+	// A gateway that only says so may itself be cut off, and is replaced after this long.
+	// The wait doubles for each that does no better, since then the desktop is most likely down.
+	leastPatience = time.Second
+	mostPatience  = 16 * time.Second
+
+	// A step of the handshake is repeated after askEvery, and then less often, until it has had no answer for giveUpAfter.
+	askEvery    = 50 * time.Millisecond
+	giveUpAfter = 2 * time.Second
+
+	socketBuffer = 4 << 20
+)
+
+var errSilent = errors.New("it does not answer")
+
+// A link is a socket to one gateway, which has accepted the token.
+type link struct {
+	*access.Link
+	socket    net.Conn
+	node      cluster.Node
+	roundTrip time.Duration
+
+	// Client.mu guards the rest.
+	broken     bool         // the gateway or the socket has said so
+	passedOver cluster.Node // a host that has been tried in its place
+	unanswered int          // packets since the gateway was last heard
+	asking     clock.Time   // when the first of those was sent
+	pending    clock.Time   // since when the gateway has only said that it waits for the desktop, or zero
+	patience   time.Duration
+}
+
+func (l *link) carry(now clock.Time, packet []byte) {
+	if l.unanswered++; l.unanswered == 1 {
+		l.asking = now
+	}
+	if _, err := l.socket.Write(l.Seal(access.Message{Verb: access.Carry, Body: packet})); err != nil && !errors.Is(err, syscall.ENOBUFS) {
+		l.broken = true
+	}
+}
+
+func (l *link) failed(now clock.Time) bool {
+	return l.broken || l.unanswered >= silentPackets && now.Sub(l.asking) > silentFor+2*l.roundTrip || l.stranded(now)
+}
+
+func (l *link) stranded(now clock.Time) bool {
+	return l.pending != 0 && now.Sub(l.pending) > l.patience
+}
+
+// listen passes on what comes by a link, until its socket is closed.
+func (c *Client) listen(l *link) {
+	buffer := make([]byte, access.MaxDatagram+1)
+	for {
+		n, err := l.socket.Read(buffer)
+		switch kind, id := access.Peek(buffer[:n]); {
+		case err != nil || kind == access.Stranger && id == l.ID:
+			c.do(func() { l.broken = true })
+			// The network's complaints may pass. Any other error is the socket's end.
+			if _, passing := errors.AsType[syscall.Errno](err); err != nil && !passing {
+				return
+			}
+		case kind == access.Sealed:
+			if m, err := l.Open(buffer[:n]); err == nil {
+				c.do(func() { c.hear(l, m) })
+			}
+		}
+	}
+}
+
+// dial opens a socket to a gateway, and calls use, during which the end of ctx closes it. After an error it is closed.
+func (c *Client) dial(ctx context.Context, g *apiv1.Gateway, use func(net.Conn) error) error {
+	socket, err := c.cfg.Dial(ctx, "udp", g.GetAddress())
+	if err == nil {
+		keep := context.AfterFunc(ctx, func() { socket.Close() })
+		if err = use(socket); !keep() {
+			err = context.Cause(ctx)
+		}
+		if err != nil {
+			socket.Close()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("gateway %s: %w", g.GetNode(), err)
+	}
+	return nil
+}
+
+// connect makes a link with one gateway. It calls answered when that has shown that it is alive.
+func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func()) (*link, error) {
+	l := &link{node: cluster.Node(g.GetNode()), patience: leastPatience}
+	return l, c.dial(ctx, g, func(socket net.Conn) error {
+		l.socket = socket
+		if udp, ok := socket.(*net.UDPConn); ok {
+			if err := udp.SetReadBuffer(socketBuffer); err != nil {
+				return err
+			}
+		}
+		if err := l.shake(g.GetKey()); err != nil {
+			return err
+		}
+		answered()
+		if err := l.login(c.cfg.Desktop, c.cfg.Token); err != nil {
+			return err
+		}
+		return socket.SetReadDeadline(time.Time{})
+	})
+}
+
+func (l *link) shake(key []byte) error {
+	greeting, err := access.Greet(key)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	defer func() { l.roundTrip = time.Since(began) }()
+	return ask(l.socket, func() []byte { return greeting.Hello }, func(answer []byte) (done bool, err error) {
+		if kind, _ := access.Peek(answer); kind == access.Welcome {
+			l.Link, err = greeting.Finish(answer)
+			return true, err
+		}
+		return false, nil
+	})
+}
+
+func (l *link) login(desktop, token string) error {
+	question := func() []byte { return l.Seal(access.Message{Verb: access.Login, Name: desktop, Body: []byte(token)}) }
+	pending := false
+	hear := func(answer []byte) (bool, error) {
+		var m access.Message
+		if kind, _ := access.Peek(answer); kind == access.Sealed {
+			m, _ = l.Open(answer) // what does not open says nothing
+		}
+		if err := m.Err(); err != nil {
+			return true, fmt.Errorf("%w: %w", ErrRevoked, err)
+		}
+		pending = pending || m.Verb == access.Pending
+		return m.Verb == access.Granted, nil
+	}
+	err := ask(l.socket, question, hear)
+	if pending && errors.Is(err, errSilent) { // a search for a desktop can outlast one asking
+		if err = ask(l.socket, question, hear); errors.Is(err, errSilent) {
+			return fmt.Errorf("it cannot reach the site of desktop %s", desktop)
+		}
+	}
+	return err
+}
+
+// ask repeats a question until hear is done with an answer.
+func ask(socket net.Conn, question func() []byte, hear func(answer []byte) (done bool, err error)) error {
+	buffer := make([]byte, access.MaxDatagram+1)
+	for began := time.Now(); time.Since(began) < giveUpAfter; {
+		_, err := socket.Write(question())
+		if err == nil {
+			err = socket.SetReadDeadline(time.Now().Add(askEvery + time.Since(began)/2))
+		}
+		for done := false; err == nil; {
+			var n int
+			if n, err = socket.Read(buffer); err == nil {
+				if done, err = hear(buffer[:n]); done {
+					return err
+				}
+			}
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+	return errSilent
+}

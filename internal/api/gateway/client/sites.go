@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+)
+
+const (
+	// nextAfter is how long a gateway has to answer before the site's next is tried as well.
+	nextAfter = 150 * time.Millisecond
+
+	// mendEvery spaces the attempts to replace a link.
+	mendEvery = 100 * time.Millisecond
+)
+
+// Sites returns every site, sorted.
+func (c *Client) Sites() []cluster.Site { return slices.Sorted(maps.Keys(c.gateways)) }
+
+// Probe measures one round trip to any of a site's gateways. It fails if none answers within a few seconds.
+func (c *Client) Probe(ctx context.Context, site cluster.Site) (time.Duration, error) {
+	gateways, err := c.lineUp(site, "", "")
+	if err != nil {
+		return 0, err
+	}
+	return race(ctx, gateways, nextAfter, func(ctx context.Context, g *apiv1.Gateway, _ func()) (roundTrip time.Duration, err error) {
+		err = c.dial(ctx, g, func(socket net.Conn) error {
+			defer socket.Close()
+			sent := map[access.ID]time.Time{}
+			return ask(socket, func() []byte {
+				id := access.ID(rand.Uint64())
+				sent[id] = time.Now()
+				return access.Note(access.Probe, id)
+			}, func(answer []byte) (bool, error) {
+				kind, id := access.Peek(answer)
+				at, ours := sent[id]
+				roundTrip = time.Since(at)
+				return kind == access.Echo && ours, nil
+			})
+		})
+		return roundTrip, err
+	}, func(time.Duration) {})
+}
+
+func (c *Client) nearest(ctx context.Context) (cluster.Site, error) {
+	return race(ctx, c.Sites(), 0, func(ctx context.Context, site cluster.Site, _ func()) (cluster.Site, error) {
+		_, err := c.Probe(ctx, site)
+		return site, err
+	}, func(cluster.Site) {})
+}
+
+// Use returns once the connections go through a gateway of the site. After an error they go as before.
+func (c *Client) Use(ctx context.Context, site cluster.Site) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.life, func() { cancel(c.Err()) })()
+	c.mu.Lock()
+	host := c.host
+	c.mu.Unlock()
+	gateways, err := c.lineUp(site, host, "")
+	if err != nil {
+		return err
+	}
+	return c.relink(ctx, gateways, nil)
+}
+
+// lineUp returns a site's gateways in random order, but for any that is named to go first or last.
+func (c *Client) lineUp(site cluster.Site, first, last cluster.Node) ([]*apiv1.Gateway, error) {
+	gateways := slices.Clone(c.gateways[site])
+	if len(gateways) == 0 {
+		return nil, fmt.Errorf("the cluster has no site named %.80q", site)
+	}
+	rand.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
+	rank := map[string]int{string(first): -1}
+	rank[string(last)] = 1
+	slices.SortStableFunc(gateways, func(a, b *apiv1.Gateway) int { return rank[a.GetNode()] - rank[b.GetNode()] })
+	return gateways, nil
+}
+
+// review starts replacing a link that has failed, or that the host's own could better. The lock is held.
+// The link goes on being used meanwhile.
+func (c *Client) review(now clock.Time) {
+	old, failed := c.link, c.link.failed(now)
+	if c.mending || !failed && (c.host.Site() != old.node.Site() || c.host == old.node || c.host == old.passedOver) {
+		return
+	}
+	gateways, _ := c.lineUp(old.node.Site(), c.host, old.node) // the site has at least that one
+	if !failed {
+		if gateways, old.passedOver = gateways[:1], c.host; gateways[0].GetNode() != string(c.host) {
+			return // it has joined since the gateways were listed
+		}
+	}
+	c.mending = true
+	c.workers.Go(func() {
+		if err := c.relink(c.life, gateways, old); errors.Is(err, ErrRevoked) {
+			c.do(func() { c.stop(err) })
+		}
+		_ = clock.Sleep(c.life, mendEvery) // a Client that has ended mends nothing
+		c.do(func() { c.mending = false })
+	})
+}
+
+// relink makes a link and puts it in use. If it is to replace a certain one, it does so only while that is in use.
+func (c *Client) relink(ctx context.Context, gateways []*apiv1.Gateway, replaces *link) error {
+	l, err := race(ctx, gateways, nextAfter, c.connect, func(spare *link) { spare.socket.Close() })
+	if err != nil {
+		return err
+	}
+	c.do(func() {
+		if err = c.Err(); err != nil || replaces != nil && replaces != c.link {
+			l.socket.Close()
+			return
+		}
+		if replaces != nil && replaces.stranded(clock.Now()) {
+			l.patience = min(2*replaces.patience, mostPatience)
+		}
+		if c.link != nil {
+			c.link.socket.Close()
+		}
+		c.link = l
+		c.session.Reroute(clock.Now())
+		c.workers.Go(func() { c.listen(l) })
+	})
+	return err
+}

@@ -1,0 +1,40 @@
+package page
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/base/idle"
+)
+
+// Buffers of 2^i pages are in class i. Only small ones are worth keeping on each processor.
+var (
+	small [7]sync.Pool
+	large [24]idle.Pool[[]byte]
+)
+
+// Borrow returns room for count pages, which may hold anything. Fresh memory
+// costs a fault for each page, which is more than hashing it does.
+func Borrow(count int) []byte {
+	class := bits.Len(uint(max(count, 1) - 1))
+	var buf *[]byte
+	if class < len(small) {
+		buf, _ = small[class].Get().(*[]byte)
+	} else {
+		buf = large[class].Get()
+	}
+	if buf != nil {
+		return (*buf)[:count*Size]
+	}
+	return make([]byte, count*Size, Size<<class)
+}
+
+// Return gives back what Borrow returned, once nothing refers to it. Leaving that out does no harm.
+func Return(buf []byte) {
+	switch class := bits.Len(uint(cap(buf)/Size)) - 1; {
+	case class >= len(small):
+		large[class].Put(&buf)
+	case class >= 0:
+		small[class].Put(&buf)
+	}
+}

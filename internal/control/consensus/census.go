@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+const (
+	censusRepeat  = 100 * time.Millisecond // to nodes that have not answered
+	censusRefresh = time.Second            // to all, since their leader may have changed
+
+	answerRate = 64 << 20 // bytes a second, to one node
+)
+
+// Census asks a node for its Standing.
+type Census struct{ Nonce uint64 }
+
+// Standing is a node's whole log. Nodes answer even while they wait to be admitted themselves.
+type Standing struct {
+	Nonce  uint64
+	Leader cluster.Node
+	Log    [][]byte
+
+	log *logImage
+}
+
+// A census is how a member whose disk may be old or empty learns all that it may have promised (L3).
+type census struct {
+	answers   map[cluster.Node]*Standing
+	asked     clock.Time
+	refreshed clock.Time
+}
+
+func (m *Member) takeCensus(now clock.Time) {
+	c := m.census
+	if c == nil || now.Sub(c.asked) < censusRepeat {
+		return
+	}
+	c.asked = now
+	refresh := now.Sub(c.refreshed) >= censusRefresh
+	if refresh {
+		c.refreshed = now
+	}
+	for _, node := range m.cfg.Nodes {
+		if node != m.cfg.Self && (refresh || c.answers[node] == nil) {
+			m.cfg.Send(node, Census{m.nonce})
+		}
+	}
+}
+
+// answer ignores repeats while a large log is still on its way, since copying it for each would fill the loop.
+func (m *Member) answer(to cluster.Node, q Census) {
+	now := m.cfg.Loop.Now()
+	if now < m.answering[to] {
+		return
+	}
+	log := m.log.export()
+	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records()})
+}
+
+func (m *Member) count(from cluster.Node, s *Standing) {
+	if m.census == nil || s.Nonce != m.nonce {
+		return
+	}
+	var err error
+	if s.log, err = parseLog(s.Log); err != nil {
+		m.cfg.Log.Warn("a node sent a ledger that cannot be read", "node", from, "error", err)
+		return
+	}
+	m.census.answers[from] = s
+	if m.raft == nil && len(m.Awaited()) == 0 {
+		log, _ := m.newest()
+		m.admit(log)
+	}
+}
+
+// newest returns the newest log that the census has seen, in the highest term, with this member's vote in that term spent.
+// It also returns the leader of that term, if any node knows of one.
+func (m *Member) newest() (*logImage, cluster.Node) {
+	best := m.log.export()
+	term, leader := best.hard.GetTerm(), cluster.Node("")
+	for _, node := range m.cfg.Nodes {
+		s := m.census.answers[node]
+		if s == nil {
+			continue
+		}
+		if t := s.log.hard.GetTerm(); t > term || t == term && leader == "" {
+			term, leader = t, s.Leader
+		}
+		theirTerm, theirIndex := s.log.last()
+		bestTerm, bestIndex := best.last()
+		if cmp.Or(cmp.Compare(theirTerm, bestTerm), cmp.Compare(theirIndex, bestIndex), cmp.Compare(s.log.hard.GetCommit(), best.hard.GetCommit())) > 0 {
+			best = s.log
+		}
+	}
+	return &logImage{&pb.HardState{Term: &term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}, leader
+}
+
+// Awaited returns the nodes without whose answers this member cannot be admitted.
+//
+// A voter needs every other voter. A learner has promised nothing, so it needs only a majority,
+// to be sure that it is one, and the leader, which remembers how much of the log it had.
+func (m *Member) Awaited() []cluster.Node {
+	if m.census == nil || m.raft != nil {
+		return nil
+	}
+	log, leader := m.newest()
+	ids := log.voters()
+	var silent []cluster.Node
+	for _, id := range ids {
+		if node := m.names[id]; id != m.id && m.census.answers[node] == nil {
+			silent = append(silent, node)
+		}
+	}
+	if !slices.Contains(ids, m.id) && 2*len(silent) < len(ids) && !slices.Contains(silent, leader) {
+		return nil
+	}
+	return silent
+}

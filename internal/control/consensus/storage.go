@@ -1,0 +1,175 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+const retryWrite = 250 * time.Millisecond
+
+// storage is the log in memory, which changes at once, and its file, which follows.
+type storage struct {
+	cfg           Config
+	memory        *raft.MemoryStorage
+	snapshotIndex uint64
+	file          *record.Log // nil until first written; the worker's while busy
+
+	unwritten [][]byte
+	rewrite   bool     // the file must be replaced, not appended to
+	waiting   []func() // for all that memory now holds to be durable
+	busy      bool
+	err       error // of the last write
+}
+
+// openStorage reads the file. If it is missing or damaged, the log is that of a new site.
+func openStorage(cfg Config) (s *storage, found bool, err error) {
+	var records [][]byte
+	file, err := record.Open(cfg.FS, cfg.Path, func(r record.Record) error {
+		records = append(records, r.Head)
+		return nil
+	})
+	log := cfg.firstLog()
+	switch {
+	case errors.Is(err, record.ErrDamaged):
+		cfg.Log.Error("the ledger's file is damaged, and will be copied from the other nodes", "error", err)
+	case err != nil:
+		return nil, false, fmt.Errorf("open the ledger: %w", err)
+	case len(records) > 0:
+		if log, err = parseLog(records); err != nil {
+			return nil, false, errors.Join(fmt.Errorf("read the ledger %s: %w", cfg.Path, err), file.Close())
+		}
+		found = true
+	}
+	s = &storage{cfg: cfg, file: file}
+	s.load(log)
+	return s, found, nil
+}
+
+func (s *storage) load(log *logImage) {
+	s.memory, s.snapshotIndex = raft.NewMemoryStorage(), log.snapshot.GetMetadata().GetIndex()
+	// An empty storage refuses none of these.
+	_ = s.memory.ApplySnapshot(log.snapshot)
+	_ = s.memory.Append(log.entries)
+	_ = s.memory.SetHardState(log.hard)
+}
+
+func (s *storage) export() *logImage {
+	hard, _, _ := s.memory.InitialState()
+	snapshot, _ := s.memory.Snapshot()
+	log := &logImage{hard: hard, snapshot: snapshot}
+	if last, _ := s.memory.LastIndex(); last > s.snapshotIndex {
+		log.entries, _ = s.memory.Entries(s.snapshotIndex+1, last+1, math.MaxUint64)
+	}
+	return log
+}
+
+// replace swaps the whole log, and calls durable once the file has it, unless it has been replaced again by then.
+func (s *storage) replace(log *logImage, durable func()) {
+	s.load(log)
+	s.rewrite, s.waiting = true, nil
+	memory := s.memory
+	s.whenDurable(func() {
+		if s.memory == memory {
+			durable()
+		}
+	})
+}
+
+func (s *storage) append(hard *pb.HardState, snapshot *pb.Snapshot, entries []*pb.Entry) error {
+	if snapshot != nil {
+		if err := s.memory.ApplySnapshot(snapshot); err != nil {
+			return err
+		}
+		s.snapshotIndex, s.rewrite = snapshot.GetMetadata().GetIndex(), true
+	}
+	if hard != nil {
+		_ = s.memory.SetHardState(hard)
+	}
+	if !s.rewrite {
+		s.unwritten = appendRecords(s.unwritten, entries, hard)
+	}
+	return s.memory.Append(entries)
+}
+
+// compact replaces the entries up to index with a snapshot.
+func (s *storage) compact(index uint64, conf *pb.ConfState, state []byte) error {
+	if _, err := s.memory.CreateSnapshot(index, conf, state); err != nil {
+		return fmt.Errorf("snapshot the ledger: %w", err)
+	}
+	s.snapshotIndex, s.rewrite = index, true
+	kept := s.cfg.SnapshotEvery / keptPart
+	if first, _ := s.memory.FirstIndex(); index > first+kept {
+		return s.memory.Compact(index - kept)
+	}
+	return nil
+}
+
+// whenDurable calls f, never before returning, once all that memory now holds is on disk.
+func (s *storage) whenDurable(f func()) {
+	s.waiting = append(s.waiting, f)
+	s.write()
+}
+
+func (s *storage) write() {
+	if s.busy || len(s.waiting) == 0 {
+		return
+	}
+	records, rewrite, waiting := s.unwritten, s.rewrite, s.waiting
+	if rewrite {
+		records = s.export().records()
+	}
+	s.unwritten, s.rewrite, s.waiting, s.busy = nil, false, nil, true
+	var err error
+	s.cfg.Loop.Go(func() { err = s.save(records, rewrite) }, func() {
+		if err != nil && s.err == nil {
+			s.cfg.Log.Error("cannot write the ledger, so this node does not vote until it can", "error", err)
+		}
+		if s.err = err; err != nil {
+			s.unwritten, s.rewrite, s.waiting = nil, true, append(waiting, s.waiting...)
+			s.cfg.Loop.After(retryWrite, s.resume)
+			return
+		}
+		for _, f := range waiting {
+			f()
+		}
+		s.resume()
+	})
+}
+
+func (s *storage) resume() {
+	s.busy = false
+	s.write()
+}
+
+// save runs off the loop.
+func (s *storage) save(records [][]byte, rewrite bool) error {
+	if rewrite {
+		file, err := record.Create(s.cfg.FS, s.cfg.Path, records...)
+		if err != nil {
+			return err
+		}
+		_ = s.close() // nothing is left to lose in the old file
+		s.file = file
+		return nil
+	}
+	for _, r := range records {
+		if err := s.file.Append(r); err != nil {
+			return err
+		}
+	}
+	return s.file.Sync()
+}
+
+func (s *storage) close() error {
+	if s.file == nil {
+		return nil
+	}
+	return s.file.Close()
+}

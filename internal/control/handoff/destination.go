@@ -1,0 +1,159 @@
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// A ReplicaPort is what any of the destination's replicas does for its state machine.
+type ReplicaPort interface {
+	Sender
+
+	// Holds reports whether the replica has synced exactly the disk with the given root.
+	Holds(root page.Hash) bool
+
+	// LogOpen syncs OPEN, and then calls the state machine's Logged.
+	LogOpen()
+}
+
+// A DestinationPort is what the destination's host does for its Destination.
+type DestinationPort interface {
+	ReplicaPort
+
+	// LeaseEnd returns when the held process's lease ends.
+	LeaseEnd() clock.Time
+
+	// Run resumes the desktop and closes the attempt as MOVED. The freeze is an estimate.
+	Run(freeze time.Duration)
+}
+
+type destinationPhase uint8
+
+const (
+	receiving destinationPhase = iota
+	sealing
+	ready
+	asking
+	logging
+	running
+	declined // has said NO, or will when asked
+)
+
+// A Destination is the host that an attempt leads to, from M2 until its ledger closes the attempt.
+type Destination struct {
+	port     DestinationPort
+	id       ID
+	source   cluster.Node
+	replicas []cluster.Member
+	phase    destinationPhase
+	reason   string           // for declining
+	root     page.Hash        // of the disk at the pause
+	unsealed []cluster.Member // the peers that have not confirmed it
+	frozeAt  clock.Time       // estimated
+	repeat   repeater
+
+	// How long sealing took here, and at the quickest peer. OPEN needs one sync at each.
+	ownSync, peerSync time.Duration
+	synced            bool // here
+}
+
+// NewDestination takes up an attempt that this daemon accepted.
+func NewDestination(port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member) *Destination {
+	d := &Destination{port: port, id: id, source: source, replicas: replicas}
+	port.Send(source, Prepared{id, replicas})
+	return d
+}
+
+// Verified says that memory matches the source's checksum, and gives the source's checksum of the disk.
+// If it reports true, neither may be changed until the attempt is closed.
+func (d *Destination) Verified(now clock.Time, root page.Hash) bool {
+	if d.phase != receiving {
+		return false
+	}
+	d.phase, d.root, d.unsealed = sealing, root, slices.Clone(d.replicas[1:])
+	d.repeat.start(now)
+	return true
+}
+
+// Decline gives the attempt up, unless OPEN is being logged here.
+func (d *Destination) Decline(reason string) {
+	if d.phase < logging {
+		d.phase, d.reason = declined, reason
+		d.port.Send(d.source, Decline{ID: d.id, Reason: reason})
+	}
+}
+
+// Receive takes a message of this attempt.
+func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) {
+	peer := slices.Contains(d.replicas[1:], from)
+	switch msg := msg.(type) {
+	case Prepare:
+		if d.phase == declined {
+			d.port.Send(d.source, Decline{ID: d.id, Reason: d.reason})
+		} else {
+			d.port.Send(d.source, Prepared{d.id, d.replicas})
+		}
+	case Sealed:
+		if d.phase == sealing && len(d.unsealed) == len(d.replicas)-1 {
+			d.peerSync = now.Sub(d.repeat.first)
+		}
+		d.unsealed = slices.DeleteFunc(d.unsealed, func(m cluster.Member) bool { return m == from })
+	case Release: // M6
+		if d.phase == ready {
+			// A longer wait than this is no round trip: copies were lost, and Paused counts that time already.
+			roundTrip := min(now.Sub(d.repeat.first), ReadyDeadline)
+			d.phase, d.frozeAt = asking, now.Add(-msg.Paused-roundTrip/2)
+			d.repeat.start(now)
+		}
+	case Opened:
+		if d.phase == asking && peer {
+			d.phase = logging
+			d.port.LogOpen()
+		}
+	case Poll: // S1
+		d.Decline("the destination's ledger stopped waiting for the last delta")
+		if d.phase != logging {
+			d.port.Send(from.Node, Vote{ID: d.id, Open: d.phase == running})
+		}
+	}
+}
+
+// Logged says that OPEN is synced here.
+func (d *Destination) Logged(now clock.Time) {
+	d.phase = running
+	d.port.Run(now.Sub(d.frozeAt))
+}
+
+// Tick does what is due. It must also be called when the lease or the replica changes.
+func (d *Destination) Tick(now clock.Time) clock.Time {
+	holds := d.phase == sealing && d.port.Holds(d.root)
+	if holds && !d.synced {
+		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
+	}
+	if holds && len(d.unsealed) == 0 && d.port.LeaseEnd().Sub(now) >= MinLease { // M4
+		d.phase = ready
+		d.repeat.start(now)
+	}
+	if d.phase < sealing || d.phase > asking {
+		return Never
+	}
+	if d.repeat.due(now, quickRepeat) {
+		switch d.phase {
+		case sealing:
+			for _, peer := range d.unsealed {
+				d.port.Send(peer.Node, Seal{d.id, d.root})
+			}
+		case ready:
+			d.port.Send(d.source, Ready{d.id, d.ownSync + d.peerSync})
+		default:
+			for _, peer := range d.replicas[1:] {
+				d.port.Send(peer.Node, Open{d.id})
+			}
+		}
+	}
+	return d.repeat.next
+}

@@ -1,0 +1,160 @@
+// Package handoff passes a desktop's ownership from one host to another, by the
+// rules of docs/ownership.md, whose labels (M5, S2, ...) the comments use.
+//
+// Each party to an attempt is a state machine with no clock, socket or goroutine.
+// It is given messages and the time, and acts through a port. Tick does what is due,
+// and returns when it must be called next. Every message is repeated until answered.
+package handoff
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	// MaxFreeze is the promise.
+	MaxFreeze = 500 * time.Millisecond
+
+	// ReadyDeadline is how long after the pause the source may still release (M5).
+	ReadyDeadline = 250 * time.Millisecond
+
+	// OpenDeadline is how long a peer waits for OPEN after RELEASE (M7).
+	OpenDeadline = 50 * time.Millisecond
+
+	// releaseTime allows for a relayed RELEASE's journey, and for resuming.
+	releaseTime = 90 * time.Millisecond
+
+	// SettleAfter is how long an attempt is open before the ledgers step in (S1, S3).
+	SettleAfter = 2 * time.Second
+
+	// MinLease is the lease that must remain for READY (M4).
+	MinLease = time.Second
+
+	// A message is repeated quickly while the freeze can still be kept short, and slowly after.
+	quickRepeat   = 10 * time.Millisecond
+	prepareRepeat = 40 * time.Millisecond
+	slowRepeat    = 100 * time.Millisecond
+)
+
+// Never is what Tick returns when only a message or a call can bring more to do.
+const Never = clock.Time(math.MaxInt64)
+
+// A Sender sends messages, which may be lost, repeated and reordered.
+type Sender interface {
+	Send(to cluster.Node, msg any)
+}
+
+// An ID names an attempt. Every message has one, so none can act on another attempt.
+type ID struct {
+	Desktop string
+	Epoch   cluster.Epoch
+}
+
+// Attempt returns the ID, and makes every message a Message.
+func (id ID) Attempt() ID { return id }
+
+// A Message is any of the types below.
+type Message interface{ Attempt() ID }
+
+// Between the two hosts and the destination's peers.
+type (
+	// Prepare asks the destination to open the attempt (M2).
+	Prepare struct {
+		ID
+		DesktopID string
+		Stopped   bool
+		History   ledger.History
+	}
+
+	// Prepared lists the destination's host and then its peers.
+	Prepared struct {
+		ID
+		Replicas []cluster.Member
+	}
+
+	// Decline says that READY will not come.
+	Decline struct {
+		ID
+		Reason  string
+		Highest cluster.Epoch
+	}
+
+	// Seal asks a peer to confirm that it has synced the disk of the pause point.
+	Seal struct {
+		ID
+		Root page.Hash
+	}
+
+	// Sealed confirms it.
+	Sealed struct{ ID }
+
+	// Ready says that the destination holds the desktop as it was at the pause (M4).
+	Ready struct {
+		ID
+		Syncs time.Duration // what the two of M6 would take, going by those of M4
+	}
+
+	// Release gives the desktop up (M5).
+	Release struct {
+		ID
+		Paused time.Duration // so far
+	}
+
+	// Open asks a peer to log OPEN (M6).
+	Open struct{ ID }
+
+	// Opened says that it has.
+	Opened struct{ ID }
+
+	// No is a peer's promise never to log OPEN (M7).
+	No struct{ ID }
+)
+
+// To and from the ledgers.
+type (
+	// Poll asks a replica for its Vote (S1).
+	Poll struct{ ID }
+
+	// Vote is a replica's OPEN or NO.
+	Vote struct {
+		ID
+		Open bool
+
+		// Unlisted means that the replica may have lost its OPEN, which the poller's ledger may not show yet.
+		Unlisted bool
+	}
+
+	// Inquiry asks the destination's site for its Verdict, and to hurry (S3).
+	Inquiry struct{ ID }
+
+	// Verdict is MOVED or STAYED, as committed.
+	Verdict struct {
+		ID
+		Moved   bool
+		Highest cluster.Epoch
+	}
+
+	// Closed lets the destination forget a verdict.
+	Closed struct{ ID }
+)
+
+// A repeater paces the repeats of one message.
+type repeater struct{ first, next clock.Time }
+
+func (r *repeater) start(now clock.Time) { r.first, r.next = now, now }
+
+func (r *repeater) due(now clock.Time, quick time.Duration) bool {
+	if now < r.next {
+		return false
+	}
+	if now.Sub(r.first) > MaxFreeze {
+		quick = slowRepeat
+	}
+	r.next = now.Add(quick)
+	return true
+}

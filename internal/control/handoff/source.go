@@ -1,0 +1,142 @@
+package handoff
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A SourcePort is what the source's host does for its Source.
+type SourcePort interface {
+	Sender
+
+	// Prepared says that Pause may now be called.
+	Prepared(replicas []cluster.Member)
+
+	// Pause stops the desktop and blocks its writes.
+	Pause()
+
+	// Released says that the desktop is no longer this host's to resume.
+	Released()
+
+	// Stay resumes the desktop, if it was paused, and closes the attempt as STAYED.
+	Stay(reason string, highest cluster.Epoch)
+}
+
+type sourcePhase uint8
+
+const (
+	preparing sourcePhase = iota
+	prepared
+	paused
+	released
+	stayed
+)
+
+// A Source is the host that owns the desktop when its ledger opens an attempt (M1).
+// It is dropped when its ledger closes the attempt.
+type Source struct {
+	port     SourcePort
+	prepare  Prepare
+	to       cluster.Node
+	phase    sourcePhase
+	replicas []cluster.Member // as M2 listed them
+	awaited  []cluster.Member // the peers that have not said NO
+	deadline clock.Time
+	pausedAt clock.Time
+	repeat   repeater
+}
+
+// NewSource begins an attempt towards the given host.
+func NewSource(now clock.Time, port SourcePort, to cluster.Node, prepare Prepare) *Source {
+	s := &Source{port: port, prepare: prepare, to: to, deadline: now.Add(SettleAfter / 2)}
+	s.repeat.start(now)
+	return s
+}
+
+// Pause freezes the desktop and starts the deadline (M3). It reports whether it did.
+func (s *Source) Pause(now clock.Time) bool {
+	if s.phase != prepared || now > s.deadline {
+		return false
+	}
+	s.phase, s.pausedAt, s.deadline = paused, now, now.Add(ReadyDeadline)
+	s.port.Pause()
+	return true
+}
+
+// Abandon gives the attempt up, unless RELEASE has been sent (M8).
+func (s *Source) Abandon(reason string) {
+	if s.phase < released {
+		s.stay(reason, 0)
+	}
+}
+
+func (s *Source) stay(reason string, highest cluster.Epoch) {
+	s.phase = stayed
+	s.port.Stay(reason, highest)
+	s.port.Send(s.to, Inquiry{s.prepare.ID})
+}
+
+// Receive takes a message of this attempt.
+func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
+	switch msg := msg.(type) {
+	case Prepared:
+		if s.phase == preparing && len(msg.Replicas) > 1 && msg.Replicas[0] == from && from.Node == s.to {
+			s.phase, s.replicas, s.awaited = prepared, msg.Replicas, slices.Clone(msg.Replicas[1:])
+			s.deadline = s.repeat.first.Add(SettleAfter - MaxFreeze)
+			s.port.Prepared(msg.Replicas)
+		}
+	case Decline:
+		if s.phase < released && from.Node == s.to {
+			s.stay(msg.Reason, msg.Highest)
+		}
+	case Ready: // M5
+		switch {
+		case s.phase != paused || from != s.replicas[0] || now > s.deadline:
+		case msg.Syncs > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
+			s.Abandon(fmt.Sprintf("the disks of site %s would take %v to log the cutover, which is too slow for a freeze of %v",
+				s.to.Site(), msg.Syncs.Round(time.Millisecond), MaxFreeze))
+		default:
+			s.phase = released
+			s.repeat.start(now)
+			s.port.Released()
+		}
+	case No: // M8
+		if s.phase == released {
+			if s.awaited = slices.DeleteFunc(s.awaited, func(m cluster.Member) bool { return m == from }); len(s.awaited) == 0 {
+				s.stay(fmt.Sprintf("%s did not take the desktop when it was released", s.to), 0)
+			}
+		}
+	}
+}
+
+// Tick does what is due.
+func (s *Source) Tick(now clock.Time) clock.Time {
+	switch {
+	case s.phase == stayed:
+		return Never
+	case s.phase == released:
+		if s.repeat.due(now, quickRepeat) {
+			for _, r := range s.replicas {
+				s.port.Send(r.Node, Release{s.prepare.ID, now.Sub(s.pausedAt)})
+			}
+		}
+		return s.repeat.next
+	case now > s.deadline:
+		s.Abandon([...]string{
+			preparing: fmt.Sprintf("%s did not answer", s.to),
+			prepared:  "no moment came at which the last delta fitted the freeze",
+			paused:    fmt.Sprintf("%s was not ready within %v of the pause", s.to, ReadyDeadline),
+		}[s.phase])
+		return Never
+	case s.phase == preparing:
+		if s.repeat.due(now, prepareRepeat) {
+			s.port.Send(s.to, s.prepare)
+		}
+		return min(s.repeat.next, s.deadline+1)
+	}
+	return s.deadline + 1
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// Open begins an attempt at the source (M1).
+type Open struct {
+	Name   string
+	Epoch  cluster.Epoch // the host's
+	MoveID string
+	To     cluster.Node
+
+	// Replicas makes this M2 as well, for a move inside the site (X1).
+	Replicas []cluster.Member
+}
+
+func (c Open) apply(t *txn) error {
+	return t.editSettled(c.Name, func(d *Desktop) error {
+		m := d.Pending()
+		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID {
+			return ErrStale
+		}
+		if err := t.Pause.Err(t.Site); err != nil {
+			return err
+		}
+		d.Highest++
+		d.Attempt = &Attempt{Epoch: d.Highest, Index: t.Index, From: t.by, To: c.To}
+		if c.To.Site() != t.Site {
+			return nil
+		}
+		if slices.ContainsFunc(c.Replicas, func(m cluster.Member) bool { return !slices.Contains(d.Replicas, m) }) {
+			return ErrStale
+		}
+		d.Attempt.Floor, d.Attempt.Stopped = d.Floor, d.Stopped
+		return t.admit(d, c.Replicas)
+	})
+}
+
+// Accept begins an attempt at the destination (M2). Its keeper proposes it.
+type Accept struct {
+	Name    string
+	ID      string
+	Attempt Attempt
+}
+
+func (c Accept) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		a := c.Attempt
+		switch {
+		case d.Attempt != nil:
+			return ErrBusy
+		case a.Epoch <= d.Highest || !d.KeptBy(t.by) || d.Spec.ID != c.ID || a.To != t.by.Node:
+			return ErrStale
+		case slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool { return indexOf(d.Replicas, m.Node) < 0 }):
+			return ErrStale
+		}
+		if err := cmp.Or(t.Receives(a.To), t.Pause.Err(t.Site)); err != nil {
+			return err
+		}
+		a.Index = t.Index
+		d.Highest, d.Attempt = a.Epoch, &a
+		return t.admit(d, a.Replicas)
+	})
+}
+
+// admit lists the replicas of an inbound attempt: three, or two while a node is down (X4).
+func (t *txn) admit(d *Desktop, replicas []cluster.Member) error {
+	a := d.Attempt
+	switch {
+	case len(replicas) < 2:
+		return fmt.Errorf("site %s %w", t.Site, ErrDegraded)
+	case replicas[0].Node != a.To || slices.ContainsFunc(replicas, func(m cluster.Member) bool { return !t.Live(m) }):
+		return ErrStale
+	}
+	a.Replicas = replicas
+	return t.seat(d, a.To, replicas)
+}
+
+// Close ends an attempt with its verdict, at the destination (S2) or at the source (S4). The first verdict is final.
+type Close struct {
+	Name  string
+	Epoch cluster.Epoch
+	Moved bool
+
+	// Highest is the destination's highest epoch, which the next attempt must pass.
+	Highest cluster.Epoch
+
+	// Report comes from a destination's host once it has resumed the desktop.
+	Report *Report
+}
+
+func (c Close) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if a := d.Attempt; a != nil && a.Epoch == c.Epoch {
+			d.Attempt, d.Highest = nil, max(d.Highest, c.Highest)
+			switch {
+			case !c.Moved:
+			case a.Inbound():
+				t.arrive(d, a)
+			default:
+				t.depart(d, a)
+			}
+		}
+		if m := d.Move(""); c.Report != nil && d.Epoch == c.Epoch && m != nil && m.Outcome == Arrived {
+			m.Report = *c.Report
+		}
+		return nil
+	})
+}
+
+func (t *txn) arrive(d *Desktop, a *Attempt) {
+	if from := a.From.Node.Site(); from != t.Site {
+		d.Replicas, d.History = a.Replicas, a.History.clone()
+		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
+		d.spread(from)
+		t.Revoked.enforce(&d.Access)
+		d.Owed = append(d.Owed, Owed{a.Epoch, from})
+		t.announce(d)
+	}
+	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
+	d.Host, d.Revoked, d.Shunned = a.Replicas[0], a.Revoked, nil
+	d.Floor, d.Stopped, d.Started, d.Overlap = a.Floor, a.Stopped, true, 0
+	if !a.Revoked {
+		d.Outage = Stall{}
+	}
+	d.end(t.now, Arrived, "")
+}
+
+// depart leaves a forwarding record, and fences the replicas, which stay as a standby unless the desktop is deleted.
+func (t *txn) depart(d *Desktop, a *Attempt) {
+	if d.Deletion != nil {
+		d.vacate()
+		d.Purged = a.Epoch
+	}
+	d.Presence, d.Site, d.Epoch, d.History = Away, a.To.Site(), a.Epoch, History{}
+	d.Term = store.Term{Epoch: d.Highest, Index: t.Index}
+	d.Worth, d.Valued, d.Shunned = Likely, t.now, nil
+}
+
+// Bar makes sure that an attempt this site has not accepted never will be (S3).
+type Bar struct {
+	Name  string
+	Epoch cluster.Epoch
+}
+
+func (c Bar) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		d.Highest = max(d.Highest, c.Epoch)
+		return nil
+	})
+}
+
+// Forget drops a MOVED verdict that its source has confirmed (S3).
+type Forget struct {
+	Name  string
+	Epoch cluster.Epoch
+}
+
+func (c Forget) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		d.Owed = slices.DeleteFunc(d.Owed, func(o Owed) bool { return o.Epoch == c.Epoch })
+		return nil
+	})
+}
+
+// Verdict says how the inbound attempt of the given epoch ended, if that is settled.
+func (d *Desktop) Verdict(epoch cluster.Epoch) (moved, settled bool) {
+	moved = slices.ContainsFunc(d.Owed, func(o Owed) bool { return o.Epoch == epoch })
+	return moved, d.Closed(epoch)
+}
+
+// Closed reports whether the attempt of the given epoch is not open here and never will be.
+func (d *Desktop) Closed(epoch cluster.Epoch) bool {
+	return d.Highest >= epoch && (d.Attempt == nil || d.Attempt.Epoch != epoch)
+}

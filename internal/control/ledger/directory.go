@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Exists reports whether, as far as this site knows, the name has a desktop.
+func (s *State) Exists(d *Desktop) bool {
+	return d.Presence == Resident || d.Presence == Away && !s.LostSites[d.Site]
+}
+
+// A Sighting says that Site owned a desktop in Epoch, or deleted it.
+type Sighting struct {
+	Name, ID string
+	Site     cluster.Site
+	Epoch    cluster.Epoch
+	Deleted  bool
+}
+
+// Sighting returns the latest that the record knows of.
+func (d *Desktop) Sighting() Sighting {
+	return Sighting{Name: d.Name, ID: d.Spec.ID, Site: d.Site, Epoch: max(d.Epoch, d.Outranks), Deleted: d.Presence == Deleted}
+}
+
+// Knows reports whether the site has acted on a sighting of the epoch, or a later one.
+// A name that it has registered to itself has yet to be granted.
+func (s *State) Knows(name string, epoch cluster.Epoch) bool {
+	d := s.Desktop(name)
+	known := d.Sighting().Epoch
+	return known > epoch || known == epoch && (d.Presence != Away || d.Site != s.Site)
+}
+
+// Register gives a free name to a desktop that Site is creating, and tells that site until it has taken or returned it.
+type Register struct {
+	Name, ID string
+	Site     cluster.Site
+}
+
+func (c Register) apply(t *txn) error {
+	if !t.Grants(c.Name) {
+		return ErrStale
+	}
+	return t.edit(c.Name, func(d *Desktop) error {
+		if !t.Exists(d) && d.Attempt == nil && d.Spec.ID != c.ID {
+			d.become(Spec{ID: c.ID})
+			d.Highest++
+			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest
+		}
+		if d.Presence == Away && d.Spec.ID == c.ID && d.Site == c.Site { // perhaps by an earlier registrar
+			d.tell(c.Site)
+		}
+		return nil
+	})
+}
+
+// Learn records a sighting, unless the site knows of a later one.
+type Learn struct{ Sighting }
+
+func (c Learn) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error { return d.learn(c.Sighting) })
+}
+
+func (d *Desktop) learn(s Sighting) error {
+	if s.Epoch <= d.Epoch {
+		return nil
+	}
+	if d.Presence == Resident || d.Attempt != nil {
+		return ErrBusy
+	}
+	if s.Deleted || s.ID != d.Spec.ID {
+		d.become(Spec{ID: s.ID})
+	}
+	d.Presence, d.Site, d.Epoch, d.Highest = Away, s.Site, s.Epoch, max(d.Highest, s.Epoch)
+	if s.Deleted {
+		d.Presence = Deleted
+	}
+	return nil
+}
+
+// Told records that Site has learned the sighting of Epoch.
+type Told struct {
+	Name  string
+	Site  cluster.Site
+	Epoch cluster.Epoch
+}
+
+func (c Told) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if c.Epoch < d.Sighting().Epoch {
+			return ErrStale
+		}
+		d.Tell = slices.DeleteFunc(d.Tell, func(s cluster.Site) bool { return s == c.Site })
+		return nil
+	})
+}

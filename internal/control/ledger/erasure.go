@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// The events with which an Erasure ends.
+const (
+	ActionErased        = "desktop.erased" // at the site that ended the desktop, once no copy is left anywhere
+	ActionStandbyErased = "standby.erased" // for any other
+)
+
+// An Erasure lists the copies of a deleted desktop that are not yet known to be gone.
+// It is kept apart from the desktop's record, since the name may be given to another meanwhile.
+type Erasure struct {
+	Sighting           // of the deletion, if this site made it; otherwise only Name and ID are set
+	Since    time.Time // when it began
+	Index    uint64    // of the entry that last added to Nodes
+
+	Nodes []cluster.Node `cbor:",omitempty"` // of this site; sorted
+	Sites []cluster.Site `cbor:",omitempty"` // others, each of which answers for all its nodes; sorted
+	Lost  []string       `cbor:",omitempty"` // nodes and sites that were declared lost before they had answered
+
+	// Layer, unless it is Absent, is the desktop's private layer, which goes as well.
+	Layer page.Hash `cbor:",omitzero"`
+}
+
+// Key returns the erasure's place in State.Erasures.
+func (e Erasure) Key() string { return e.Name + "." + e.ID }
+
+// Erasure returns the erasure of a desktop, if any of its copies is waited for.
+func (s *State) Erasure(name, id string) (Erasure, bool) {
+	empty := Erasure{Sighting: Sighting{Name: name, ID: id}}
+	if e, ok := s.Erasures[empty.Key()]; ok {
+		return e, true
+	}
+	return empty, false
+}
+
+// amend changes the erasure of a desktop, which exists for as long as it waits for someone.
+func (t *txn) amend(name, id string, change func(*Erasure)) {
+	e, existed := t.Erasure(name, id)
+	if !existed {
+		e.Since = t.now
+	}
+	change(&e)
+	e.Nodes = living(e.Nodes, t.LockedOut, &e.Lost)
+	e.Sites = living(e.Sites, func(site cluster.Site) bool { return t.LostSites[site] }, &e.Lost)
+	if len(e.Nodes)+len(e.Sites) > 0 {
+		t.Erasures[e.Key()] = e
+		return
+	}
+	if delete(t.Erasures, e.Key()); !existed {
+		return
+	}
+	event := Event{Action: ActionStandbyErased, Subject: name, Detail: "its standbys are gone", Length: max(t.now.Sub(e.Since), 0)}
+	if e.Deleted {
+		event.Action, event.Detail = ActionErased, "every copy is gone"
+	}
+	if len(e.Lost) > 0 {
+		event.Detail += fmt.Sprintf(", but for any on %v, declared lost", e.Lost)
+	}
+	t.note(event)
+}
+
+// living returns a new sorted set of the places that are not lost, and adds the others to gone.
+func living[Place ~string](places []Place, lost func(Place) bool, gone *[]string) (left []Place) {
+	for _, p := range slices.Compact(slices.Sorted(slices.Values(places))) {
+		if !lost(p) {
+			left = append(left, p)
+		} else if !slices.Contains(*gone, string(p)) {
+			*gone = append(slices.Clip(*gone), string(p))
+		}
+	}
+	return left
+}
+
+// abandon stops waiting for the nodes and sites that have been declared lost.
+func (t *txn) abandon() {
+	for _, e := range t.ErasuresOf(func(Erasure) bool { return true }) {
+		t.amend(e.Name, e.ID, func(*Erasure) {})
+	}
+}
+
+// ErasuresOf returns the erasures that match, by name. They may be kept.
+func (s *State) ErasuresOf(match func(Erasure) bool) (found []Erasure) {
+	for _, e := range s.Erasures {
+		if match(e) {
+			found = append(found, e)
+		}
+	}
+	slices.SortFunc(found, func(a, b Erasure) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	return found
+}
+
+// track follows a record from one version to the next. It remembers each node that gives a copy up, since that node may
+// be away and know nothing of it. Once the desktop is purged or has ended, all such nodes must say that they have none.
+func (t *txn) track(old, d *Desktop) {
+	held, kept := slices.Concat(old.Former, old.Copies()), d.Copies()
+	if d.Former = nil; old.Spec.ID != d.Spec.ID || d.Presence == Deleted {
+		t.end(old, d, held)
+		return
+	}
+	former := slices.DeleteFunc(held, func(n cluster.Node) bool { return slices.Contains(kept, n) })
+	switch {
+	case len(former) == 0:
+	case d.Purged == old.Purged:
+		d.Former = former
+	default:
+		t.amend(d.Name, d.Spec.ID, func(e *Erasure) { e.Nodes, e.Index = slices.Concat(e.Nodes, former), t.Index })
+	}
+}
+
+// end has the site's nodes erase a desktop that can no longer be restored. Its private layer goes only
+// now, since the owner's peers may still have been fetching that when the desktop was deleted.
+func (t *txn) end(old, d *Desktop, held []cluster.Node) {
+	var layer page.Hash
+	if spec := old.Spec; spec.Private && len(spec.Layers) > 0 {
+		layer = spec.Layers[len(spec.Layers)-1]
+		for node, n := range t.Nodes { // an import goes to them all
+			if n.Health != Lost {
+				held = append(held, node)
+			}
+		}
+		if slices.Equal(t.Images[spec.Image].Layers, spec.Layers) { // left by an import that was interrupted
+			delete(t.Images, spec.Image)
+		}
+	}
+	if len(held) == 0 {
+		return
+	}
+	t.amend(old.Name, old.Spec.ID, func(e *Erasure) {
+		if e.Nodes, e.Index, e.Layer = slices.Concat(e.Nodes, held), t.Index, layer; old.Presence == Resident {
+			e.Sighting = d.Sighting()
+		}
+	})
+}
+
+// recall has other sites erase what they hold of a desktop that has just been deleted.
+func (t *txn) recall(d *Desktop, sites []cluster.Site) {
+	t.amend(d.Name, d.Spec.ID, func(e *Erasure) {
+		e.Sighting = d.Sighting()
+		e.Sites = slices.DeleteFunc(slices.Concat(e.Sites, sites), func(s cluster.Site) bool { return s == t.Site })
+	})
+}
+
+// Heeded reports whether the site has given up all that it was sent of a desktop before its deletion, which is sighted.
+func (s *State) Heeded(deletion Sighting) bool {
+	d := s.Desktop(deletion.Name)
+	if d.Spec.ID != deletion.ID || d.Presence != Away {
+		return d.Epoch >= deletion.Epoch
+	}
+	return d.Purged >= deletion.Epoch
+}
+
+// Purge gives up the standby of a desktop that another site has deleted. A copy that was sent after a restore is simply sent again.
+type Purge struct{ Sighting }
+
+func (c Purge) apply(t *txn) error {
+	if t.Heeded(c.Sighting) {
+		return nil
+	}
+	return t.edit(c.Name, func(d *Desktop) error {
+		if d.Presence == Resident || d.Attempt != nil {
+			return ErrBusy
+		}
+		err := d.learn(c.Sighting)
+		d.vacate()
+		d.Purged = c.Epoch
+		return err
+	})
+}
+
+// Purged records that another site has heeded a deletion, and that all its nodes have erased their copies.
+type Purged struct {
+	Sighting
+	By cluster.Site
+}
+
+func (c Purged) apply(t *txn) error {
+	t.amend(c.Name, c.ID, func(e *Erasure) {
+		if e.Epoch == c.Epoch {
+			e.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(s cluster.Site) bool { return s == c.By })
+		}
+	})
+	return nil
+}
+
+// Erased is a node's word that it has nothing left of what an erasure named as of Index, but for what the ledger wants again.
+type Erased struct {
+	Name, ID string
+	Index    uint64
+}
+
+func (c Erased) apply(t *txn) error {
+	t.amend(c.Name, c.ID, func(e *Erasure) {
+		if e.Index == c.Index {
+			e.Nodes = slices.DeleteFunc(slices.Clone(e.Nodes), func(n cluster.Node) bool { return n == t.by.Node })
+		}
+	})
+	return nil
+}

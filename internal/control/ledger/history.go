@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// How much history a desktop keeps. A request is recognised as a repeat for as long as it is kept.
+const (
+	keptMoves  = 12
+	keptStalls = 8
+	keptCurves = 4
+)
+
+// History travels from site to site with its desktop.
+type History struct {
+	Moves  []Move  // oldest first; only the last can be pending
+	Stalls []Stall // oldest first
+
+	Hints    []Hint         // oldest first
+	Standbys []cluster.Site // that may hold one
+	Commute  Commute        `cbor:",omitzero"`
+	Deletion *Deletion      `cbor:",omitempty"` // replaced, never changed
+
+	Access
+}
+
+// An Outcome says how a move ended.
+type Outcome uint8
+
+// A move is Pending until it has ended.
+const (
+	Pending Outcome = iota
+	Arrived
+	Refused
+	Failed
+	Cancelled
+	Superseded
+	Skipped
+)
+
+// A Move is a request to take a desktop somewhere.
+type Move struct {
+	ID        string
+	From, To  cluster.Site
+	ToNode    cluster.Node `cbor:",omitempty"`
+	By        string       `cbor:",omitempty"` // who asked; only the latest move keeps it
+	ByUser    bool         `cbor:",omitempty"`
+	Drain     int          `cbor:",omitempty"` // which of a drain's tries it is, from 1
+	Outcome   Outcome
+	Reason    string `cbor:",omitempty"`
+	Requested time.Time
+	Ended     time.Time
+	Report    Report
+}
+
+// Target returns the node that the move names, or else its site.
+func (m *Move) Target() string { return cmp.Or(string(m.ToNode), string(m.To)) }
+
+// A Report holds a move's figures.
+type Report struct {
+	Rounds    int
+	Pauses    int
+	BytesSent int64
+	Freeze    time.Duration
+
+	// Whole is what a plain copy would have sent, and LastDelta what was left at the pause, before encoding.
+	Whole, LastDelta int64 `cbor:",omitempty"`
+
+	Curve Curve `cbor:",omitempty"` // only for the latest keptCurves moves
+
+	// Only the latest move keeps these.
+
+	Source, Destination      Checksums      `cbor:",omitzero"`
+	FromReplicas, ToReplicas []cluster.Node `cbor:",omitempty"`
+}
+
+// Checksums are the roots of a desktop's hash trees.
+type Checksums struct{ Memory, Disk page.Hash }
+
+// Pending returns the move that has not ended, or nil.
+func (h *History) Pending() *Move {
+	if m := h.Move(""); m != nil && m.Outcome == Pending {
+		return m
+	}
+	return nil
+}
+
+// Move returns the move with the given ID, the latest for an empty ID, or nil.
+func (h *History) Move(id string) *Move {
+	for i := len(h.Moves) - 1; i >= 0; i-- {
+		if id == "" || h.Moves[i].ID == id {
+			return &h.Moves[i]
+		}
+	}
+	return nil
+}
+
+func (h History) clone() History {
+	h.Moves, h.Stalls = slices.Clone(h.Moves), slices.Clone(h.Stalls)
+	h.Hints, h.Standbys, h.Tokens = slices.Clone(h.Hints), slices.Clone(h.Standbys), slices.Clone(h.Tokens)
+	return h
+}
+
+func (h *History) end(now time.Time, outcome Outcome, reason string) {
+	if m := h.Pending(); m != nil {
+		m.Outcome, m.Reason, m.Ended = outcome, reason, now
+	}
+}
+
+func (h *History) stall(s Stall) { h.Stalls = keepLast(append(h.Stalls, s), keptStalls) }
+
+func keepLast[T any](s []T, n int) []T { return s[max(len(s)-n, 0):] }
+
+// RequestMove records a move, in place of the pending one.
+type RequestMove struct {
+	Name, ID string
+	To       cluster.Site
+	ToNode   cluster.Node
+	Token    pki.TokenID `cbor:",omitzero"` // of who asks
+}
+
+func (c RequestMove) apply(t *txn) error {
+	if d := t.Desktop(c.Name); d.Presence == Resident && d.Move(c.ID) != nil {
+		return nil
+	}
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if err := t.errIfLost(c.To); err != nil {
+			return err
+		}
+		if c.To == t.Site && c.ToNode != "" && c.ToNode != d.Host.Node {
+			if err := t.targets(d, c.ToNode); err != nil {
+				return err
+			}
+		}
+		if err := c.charge(d, t.now); err != nil {
+			return err
+		}
+		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
+		d.begin(Move{ID: c.ID, From: t.Site, To: c.To, ToNode: c.ToNode, By: t.actor, ByUser: !c.Token.IsOperator(), Requested: t.now})
+		d.skipIfThere(t.now)
+		return nil
+	})
+}
+
+// targets refuses a move inside the site to a node that is being drained, or has no room for the disk.
+func (t *txn) targets(d *Desktop, node cluster.Node) error {
+	if !slices.Contains(d.Copies(), node) && !t.storing(d.Spec, 0)(node) {
+		return t.errNoDisk(node)
+	}
+	return t.hosts(node)
+}
+
+// begin adds a move. None may be pending.
+func (h *History) begin(m Move) {
+	if last := h.Move(""); last != nil {
+		last.By = ""
+		r := &last.Report
+		r.Source, r.Destination, r.FromReplicas, r.ToReplicas = Checksums{}, Checksums{}, nil, nil
+	}
+	if old := len(h.Moves) - keptCurves; old >= 0 {
+		h.Moves[old].Report.Curve = nil
+	}
+	h.Moves = keepLast(append(h.Moves, m), keptMoves)
+}
+
+// skipIfThere ends the pending move if the desktop is already where it leads.
+func (d *Desktop) skipIfThere(now time.Time) {
+	if m := d.Pending(); m != nil && m.To == d.Site && (m.ToNode == "" || m.ToNode == d.Host.Node) {
+		d.end(now, Skipped, "the desktop is already there")
+	}
+}
+
+// EndMove ends a move that has not arrived. It does nothing to one that has ended.
+type EndMove struct {
+	Name, ID string
+	Outcome  Outcome
+	Reason   string
+	Report   Report
+}
+
+func (c EndMove) apply(t *txn) error {
+	return t.editSettled(c.Name, func(d *Desktop) error {
+		if m := d.Pending(); m != nil && m.ID == c.ID {
+			m.Report = c.Report
+			d.end(t.now, c.Outcome, c.Reason)
+		}
+		return nil
+	})
+}
+
+// RecordStall notes a stop that did not end in a reboot.
+type RecordStall struct {
+	Name   string
+	Length time.Duration
+	Cause  string
+}
+
+func (c RecordStall) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		d.stall(Stall{Ended: t.now, Length: c.Length, Cause: c.Cause})
+		return nil
+	})
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// NameImage gives a name to a stack of layers. Desktops that exist keep their own.
+type NameImage struct {
+	Name  string
+	Image Image
+}
+
+func (c NameImage) apply(t *txn) error {
+	t.Images[c.Name] = c.Image
+	return nil
+}
+
+// ForgetImage takes a name away, and ends the image's rollout at this site. Desktops that exist keep their layers.
+type ForgetImage struct{ Name string }
+
+func (c ForgetImage) apply(t *txn) error {
+	delete(t.Images, c.Name)
+	return nil
+}
+
+// Needed returns the layers of the site's images, and of each desktop that it owns, has claimed, is taking or holds a copy of.
+func (s *State) Needed() map[page.Hash]bool {
+	needed := map[page.Hash]bool{}
+	need := func(layers []page.Hash) {
+		for _, layer := range layers {
+			needed[layer] = true
+		}
+	}
+	for _, image := range s.Images {
+		need(image.Layers)
+	}
+	for _, claim := range s.Claims {
+		need(claim.Layers)
+	}
+	for _, d := range s.Desktops {
+		if d.Presence == Resident || d.Attempt != nil || len(d.Replicas) > 0 {
+			need(d.Spec.Layers)
+		}
+	}
+	return needed
+}
+
+// Rollout returns the layers that every node is to hold, and the one node that may bring them over the uplink.
+func (s *State) Rollout() (layers []page.Hash, porter cluster.Node) {
+	for _, name := range slices.Sorted(maps.Keys(s.Images)) {
+		if image := s.Images[name]; image.Pushed {
+			layers = append(layers, image.Layers...)
+		}
+	}
+	for node, n := range s.Nodes {
+		if n.Health == Up && (porter == "" || node < porter) {
+			porter = node
+		}
+	}
+	return layers, porter
+}

@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+)
+
+const (
+	// format is the first byte of every entry and snapshot.
+	format = 1
+
+	maxBatch    = 256
+	repeatAfter = 250 * time.Millisecond
+)
+
+// ErrUncertain means that a command was applied or refused while this node was not following the log.
+var ErrUncertain = errors.New("the ledger's answer was missed")
+
+var commands = wire.NewUnion(map[byte]any{
+	1: SetHealth{}, 2: LoseNode{}, 3: LoseSite{}, 4: NameImage{}, 6: SetUplink{}, 5: Barrier{}, 7: SetSpace{},
+	10: Create{}, 11: Grant{}, 12: SetPower{}, 13: Reboot{}, 14: Start{}, 15: Delete{},
+	20: List{}, 21: Unlist{}, 22: Assign{}, 23: Salvage{}, 24: Resign{}, 25: Yield{}, 26: Shun{}, 27: SetRot{}, 28: Forfeit{},
+	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{},
+	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{},
+	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},
+	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{},
+	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
+	80:  ForgetImage{},
+	90:  SetCommute{},
+	110: AddSites{},
+	120: Trash{}, 121: Undelete{}, 122: Attest{}, 123: Erase{}, 124: Purge{}, 125: Purged{}, 126: Erased{},
+})
+
+// A batch is one entry of the log. A daemon's first batch joins the site, and each later one is
+// applied only straight after the one before. So a daemon may repeat a batch until it sees it
+// applied, and nothing that a daemon proposed takes effect once another has taken its place.
+type batch struct {
+	By       cluster.Member
+	Daemon   uint64
+	Number   uint64
+	Now      time.Time
+	Commands [][]byte
+	Orders   map[int]Event  `cbor:",omitempty"` // by the place of their commands
+	Desktops map[int]string `cbor:",omitempty"` // the IDs of those that orders are for, likewise
+	Needs    map[int]int    `cbor:",omitempty"` // the versions of novel commands, likewise
+
+	// In batch 0: the entry with which the daemon before joined, this one's release and the version that it speaks, the node's memory, and the sites in its roster.
+	After   uint64         `cbor:",omitempty"`
+	Release string         `cbor:",omitempty"`
+	Version int            `cbor:",omitempty"`
+	Memory  int64          `cbor:",omitempty"`
+	Sites   []cluster.Site `cbor:",omitempty"`
+}
+
+// Config says what a Ledger works with.
+type Config struct {
+	Self    cluster.Member
+	Daemon  uint64 // random
+	Release string
+	Memory  int64
+	Sites   []cluster.Site
+	Loop    loop.Loop
+
+	// Submit offers an entry to the log, which may lose it.
+	Submit func([]byte)
+
+	// Changed is called after each entry or snapshot, with the names whose records or claims it changed.
+	Changed func(names []string)
+}
+
+// A Ledger is one daemon's copy of the state, and its way to change it.
+type Ledger struct {
+	*State
+	cfg    Config
+	alarm  *loop.Alarm
+	queue  []proposal // the first inFlight of them are in the entry
+	entry  []byte     // repeated until applied
+	number uint64     // the entry's batch
+
+	inFlight int
+}
+
+type proposal struct {
+	command Command
+	done    func(error)
+}
+
+// New returns an empty ledger.
+func New(cfg Config) *Ledger {
+	l := &Ledger{State: NewState(cfg.Self.Node.Site()), cfg: cfg}
+	l.alarm = loop.NewAlarm(cfg.Loop, l.Resubmit)
+	return l
+}
+
+// Joined returns the index of the entry with which this daemon joined, or zero before it has.
+func (l *Ledger) Joined() uint64 {
+	if n := l.Nodes[l.cfg.Self.Node]; n.Daemon == l.cfg.Daemon {
+		return n.Joined
+	}
+	return 0
+}
+
+// Join makes this daemon its node's, if it is not yet. The state should be current.
+func (l *Ledger) Join() {
+	if l.Joined() == 0 {
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites})
+	}
+}
+
+// Propose applies c once, after this daemon's earlier commands, however long that takes.
+// Then, after Changed, it calls done unless that is nil.
+func (l *Ledger) Propose(c Command, done func(error)) {
+	l.queue = append(l.queue, proposal{c, done})
+	if l.entry == nil {
+		l.alarm.In(0)
+	}
+}
+
+// Resubmit offers the log the batch in flight again, or else the next.
+func (l *Ledger) Resubmit() {
+	switch {
+	case l.entry != nil:
+		l.cfg.Submit(l.entry)
+		l.alarm.In(repeatAfter)
+	case len(l.queue) > 0 && l.Joined() != 0:
+		b := batch{Number: l.number + 1, Orders: map[int]Event{}, Desktops: map[int]string{}, Needs: map[int]int{}}
+		for i, p := range l.queue[:min(len(l.queue), maxBatch)] {
+			if o, ok := p.command.(Order); ok {
+				if p.command, b.Orders[i] = o.Command, o.Event; o.DesktopID != "" {
+					b.Desktops[i] = o.DesktopID
+				}
+			}
+			if c, ok := p.command.(novel); ok {
+				b.Needs[i] = c.needs()
+			}
+			b.Commands = append(b.Commands, commands.Append(nil, p.command))
+		}
+		l.submit(b)
+	}
+}
+
+func (l *Ledger) submit(b batch) {
+	b.By, b.Daemon, b.Now = l.cfg.Self, l.cfg.Daemon, l.cfg.Loop.Wall()
+	l.entry, l.number, l.inFlight = wire.Append([]byte{format}, b), b.Number, len(b.Commands)
+	l.Resubmit()
+}
+
+// Apply applies a committed entry. After an error the daemon cannot follow the log.
+func (l *Ledger) Apply(index, term uint64, entry []byte) error {
+	changed, results, err := l.apply(index, term, entry)
+	if err == nil {
+		l.advance(changed, results)
+	}
+	return err
+}
+
+func (s *State) apply(index, term uint64, entry []byte) (changed []string, results []error, err error) {
+	var b batch
+	if err := decode(entry, func(body []byte) error { return wire.Decode(body, &b) }); err != nil {
+		return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
+	}
+	s.Index = index
+	t := &txn{State: s, by: b.By, term: term, now: b.Now}
+	switch n := s.Nodes[b.By.Node]; {
+	case n.Health == Lost:
+	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
+		t.addSites(b.Sites)
+		t.join(b)
+		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
+		t.agree()
+	case b.Daemon == n.Daemon && b.Number == n.Batch+1:
+		n.Batch++
+		s.Nodes[b.By.Node] = n
+		for i, data := range b.Commands {
+			if err := s.admits(b.Needs[i]); err != nil {
+				results = append(results, err)
+				continue
+			}
+			if err := s.followable(); err != nil {
+				return nil, nil, err
+			}
+			c, err := commands.Decode(data)
+			if err != nil {
+				return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
+			}
+			if e, ok := b.Orders[i]; ok {
+				c = Order{c.(Command), e, b.Desktops[i]}
+			}
+			results = append(results, c.(Command).apply(t))
+		}
+	}
+	slices.Sort(t.changed)
+	return slices.Compact(t.changed), results, s.followable()
+}
+
+// advance reports a change of state, and answers the batch in flight if that has been applied.
+func (l *Ledger) advance(changed []string, results []error) {
+	var answered []proposal
+	if l.entry != nil && l.Joined() != 0 && l.Nodes[l.cfg.Self.Node].Batch == l.number {
+		answered, l.queue, l.entry = l.queue[:l.inFlight], l.queue[l.inFlight:], nil
+		l.alarm.In(0)
+	}
+	l.cfg.Changed(changed)
+	for i, p := range answered {
+		switch {
+		case p.done == nil:
+		case i < len(results):
+			p.done(results[i])
+		default:
+			p.done(ErrUncertain)
+		}
+	}
+}
+
+func decode(data []byte, body func([]byte) error) error {
+	if len(data) == 0 || data[0] != format {
+		return fmt.Errorf("not in format %d, the only one that this release reads", format)
+	}
+	return body(data[1:])
+}

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A Claim is a desktop that waits for its name, and the nodes at which memory is held for it.
+type Claim struct {
+	Spec
+	Host, Heir cluster.Node
+}
+
+// Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
+type Create struct {
+	Name string
+	Spec Spec
+}
+
+func (c Create) apply(t *txn) error {
+	d := t.Desktop(c.Name)
+	if d.Spec.ID == c.Spec.ID && d.Presence != Unknown {
+		return nil
+	}
+	claim, claimed := t.Claims[c.Name]
+	if d.Presence == Resident || d.Attempt != nil || claimed && claim.ID != c.Spec.ID {
+		return fmt.Errorf("desktop %s %w", c.Name, ErrExists)
+	}
+	if claimed {
+		return nil
+	}
+	if err := t.Receives(WholeSite); err != nil {
+		return err
+	}
+	trial := &Desktop{Spec: c.Spec}
+	if err := t.place(trial, "", t.storing(c.Spec, 0)); err != nil {
+		return err
+	}
+	t.Claims[c.Name] = Claim{c.Spec, trial.Host.Node, trial.Heir}
+	t.countClaim(t.Claims[c.Name], 1)
+	t.changed = append(t.changed, c.Name)
+	return nil
+}
+
+// Grant is the registrar's answer to a claim: the desktop's first epoch, or zero if the name is taken.
+// A name that is granted after its claim has been dropped is given back, as if its desktop had been deleted.
+type Grant struct {
+	Name, ID string
+	Epoch    cluster.Epoch
+	By       cluster.Site
+}
+
+func (c Grant) apply(t *txn) error {
+	if t.LostSites[c.By] { // its names may have been handed over without this one
+		return ErrStale
+	}
+	claim, claimed := t.Claims[c.Name]
+	if claimed = claimed && claim.ID == c.ID; claimed {
+		t.countClaim(claim, -1)
+	}
+	err := t.edit(c.Name, func(d *Desktop) error {
+		switch {
+		case c.Epoch == 0:
+			return nil
+		case t.Knows(c.Name, c.Epoch):
+			return ErrStale
+		case d.Presence == Resident || d.Attempt != nil:
+			return ErrBusy
+		case !claimed:
+			d.Spec.ID, d.Highest = c.ID, max(d.Highest, c.Epoch)
+			t.bury(d)
+			return nil
+		}
+		d.become(claim.Spec)
+		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
+		d.renew(t.Index)
+		t.announce(d)
+		if t.place(d, "", t.storing(d.Spec, 0)) == nil {
+			return nil
+		}
+		return t.place(d, "", func(cluster.Node) bool { return true }) // a disk has filled since the claim was admitted
+	})
+	switch {
+	case claimed && err == nil:
+		delete(t.Claims, c.Name)
+	case claimed:
+		t.countClaim(claim, 1)
+	}
+	return err
+}
+
+// become forgets the earlier desktop of this name, but not what its epochs need.
+func (d *Desktop) become(spec Spec) {
+	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Owed: d.Owed, Unlistings: d.Unlistings}
+}
+
+// SetPower starts or stops a desktop, in a new epoch on the same host.
+type SetPower struct {
+	Name string
+	On   bool
+}
+
+func (c SetPower) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if d.Stopped != c.On {
+			return nil
+		}
+		d.Stopped, d.Crowded, d.Outage = !c.On, false, Stall{}
+		d.renew(t.Index)
+		if c.On && !d.Recovering() {
+			return t.seat(d, d.Host.Node, d.Replicas)
+		}
+		return nil
+	})
+}
+
+// Reboot is a host's word that it has no process for Epoch.
+type Reboot struct {
+	Name  string
+	Epoch cluster.Epoch
+	Cause string
+}
+
+func (c Reboot) apply(t *txn) error {
+	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
+		if d.Started {
+			d.Outage = Stall{Ended: t.now, Cause: c.Cause, Rebooted: true}
+		}
+		d.renew(t.Index)
+		return nil
+	})
+}
+
+// Start is a host's word that Epoch has begun, with a write acknowledged at Floor.
+type Start struct {
+	Name  string
+	Epoch cluster.Epoch
+	Floor store.Position
+}
+
+func (c Start) apply(t *txn) error {
+	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
+		if o := d.Outage; o.Rebooted && !d.Stopped {
+			o.Ended, o.Length = t.now, max(t.now.Sub(o.Ended), 0)
+			d.stall(o)
+		}
+		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
+		return nil
+	})
+}

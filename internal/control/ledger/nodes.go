@@ -1,0 +1,178 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Health is how far a site has given up on a node.
+type Health uint8
+
+// The healths, from best to worst.
+const (
+	Absent Health = iota // has never joined
+	Up
+	Down // silent, or unable to write: it is given nothing new
+	Sick // unable to write for failover_after: its replicas go elsewhere
+	Gone // silent for failover_after: its desktops and replicas go elsewhere
+	Lost // locked out for good by an operator
+)
+
+// Healths names each state of a node.
+var Healths = map[Health]string{Absent: "absent", Up: "up", Down: "down", Sick: "sick", Gone: "gone", Lost: "lost"}
+
+func (h Health) String() string { return Healths[min(h, Lost)] }
+
+// A Node is what the ledger knows of a machine.
+type Node struct {
+	Incarnation cluster.Incarnation
+	Joined      uint64 // the index of the entry with which its present daemon joined
+	Daemon      uint64 // the random number of that daemon
+	Batch       uint64 // the last of that daemon's batches to be applied
+	Release     string `cbor:",omitempty"` // that it runs, for operators to read
+	Version     int    `cbor:",omitempty"` // of the protocol, that it speaks
+	Memory      int64  // for desktops
+	Space       Space
+	Health      Health
+	Heard       time.Time // when it was last heard from, if it is not up
+}
+
+// Member returns a node in its present incarnation.
+func (s *State) Member(node cluster.Node) cluster.Member {
+	return cluster.Member{Node: node, Incarnation: s.Nodes[node].Incarnation}
+}
+
+// Live reports whether m is the present incarnation of a node that is up.
+func (s *State) Live(m cluster.Member) bool {
+	return s.Nodes[m.Node].Health == Up && s.Member(m.Node) == m
+}
+
+// LockedOut reports whether an operator has declared the node or its site lost.
+func (s *State) LockedOut(node cluster.Node) bool {
+	return s.LostSites[node.Site()] || s.Nodes[node].Health == Lost
+}
+
+func (s *State) errIfLost(site cluster.Site) error {
+	if s.LostSites[site] {
+		return fmt.Errorf("site %s: %w", site, ErrLost)
+	}
+	return nil
+}
+
+// join admits a daemon. One in a new incarnation has none of its node's desktops (X3).
+func (t *txn) join(b batch) {
+	old := t.Nodes[t.by.Node]
+	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Health: Up}
+	since := t.now
+	if old.Health > Up {
+		since = old.Heard
+	}
+	t.touch(t.by.Node, func(d *Desktop) {
+		if old.Incarnation != t.by.Incarnation {
+			d.revoke(t.by.Node, since, "its node restarted")
+		}
+	})
+}
+
+// touch edits every record for which a change to the node matters.
+func (t *txn) touch(node cluster.Node, change func(*Desktop)) {
+	t.editAll(func(d *Desktop) bool {
+		m := d.Pending()
+		return len(d.Replicas) > 0 && (slices.Contains(d.Copies(), node) || t.Degraded(d) || d.Crowded || m != nil && m.ToNode == node)
+	}, change)
+}
+
+// revoke ends the node's leases for the desktop (L2).
+func (d *Desktop) revoke(node cluster.Node, since time.Time, cause string) {
+	arriving := d.Attempt.Inbound() && d.Attempt.To == node && !d.Attempt.Revoked
+	if arriving {
+		d.Attempt.Revoked = true
+	}
+	hosting := d.Host.Node == node && !d.Revoked
+	if hosting {
+		d.Revoked, d.Shunned = true, nil
+	}
+	if arriving || hosting {
+		d.Outage = Stall{Ended: since, Cause: fmt.Sprintf("%s (%s)", cause, node), Rebooted: true}
+	}
+}
+
+// SetHealth is the leader's judgement of a node.
+type SetHealth struct {
+	Node   cluster.Node
+	Joined uint64 // the daemon that was judged
+	Health Health
+	Silent time.Duration
+
+	// Term is the Raft term of the leader that judged. Its clock
+	// means nothing to a later one, since there may have been no quorum between them (X3).
+	Term uint64
+}
+
+func (c SetHealth) apply(t *txn) error {
+	defer t.noteHealth(c.Node, t.Nodes[c.Node].Health)
+	if n := t.Nodes[c.Node]; c.Term != t.term || n.Joined != c.Joined || n.Health == Lost {
+		return ErrStale
+	}
+	t.setHealth(c.Node, c.Health, t.now.Add(-c.Silent))
+	return nil
+}
+
+func (t *txn) setHealth(node cluster.Node, health Health, since time.Time) {
+	n := t.Nodes[node]
+	if n.Health, n.Heard = health, since; health == Up {
+		n.Space = Space{} // what it last said may be why it was down
+	}
+	if t.Nodes[node] = n; health == Lost {
+		delete(t.Drains, node)
+		t.abandon()
+		t.agree()
+	}
+	t.touch(node, func(d *Desktop) {
+		if health >= Gone {
+			d.revoke(node, since, "its node fell silent")
+		}
+	})
+}
+
+// LoseNode locks a node out for good (X5). Polls then count it as having answered with an empty disk.
+type LoseNode struct{ Node cluster.Node }
+
+func (c LoseNode) apply(t *txn) error {
+	t.setHealth(c.Node, Lost, t.now)
+	return nil
+}
+
+// LoseSite locks another site out for good (X5). Desktops on their way there stay here, unless they have moved on.
+type LoseSite struct {
+	Site cluster.Site
+
+	// Elsewhere is where other sites run desktops. It makes up for verdicts that were lost with the site. IDs are ignored.
+	Elsewhere []Sighting
+}
+
+func (c LoseSite) apply(t *txn) error {
+	t.LostSites[c.Site] = true
+	t.removeSite(c.Site)
+	delete(t.Revoked.Owed, c.Site)
+	delete(t.OwedPauses, c.Site)
+	t.abandon()
+	t.yield(c.Elsewhere)
+	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
+		if a := d.Attempt; a != nil && a.To.Site() == c.Site {
+			// The lost site may have told the registrars of later epochs than the one that goes on here.
+			d.Highest += epochLead
+			d.Attempt, d.Outranks = nil, d.Highest
+			t.announce(d)
+		}
+		if m := d.Pending(); m != nil && m.To == c.Site {
+			d.end(t.now, Failed, fmt.Sprintf("site %s was %v", c.Site, ErrLost))
+		}
+		d.Owed = slices.DeleteFunc(d.Owed, func(o Owed) bool { return o.Site == c.Site })
+		d.Tell = slices.DeleteFunc(d.Tell, func(s cluster.Site) bool { return s == c.Site })
+	})
+	return nil
+}

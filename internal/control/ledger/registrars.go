@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// registrars is how many sites follow each name, so that its desktop can be found while one is cut off.
+const registrars = 2
+
+// A Directory is the set of sites that names are spread over, as one ledger has it.
+//
+// Sites change that set at different times, so a site could take itself for a name's registrar while another still
+// does, or has granted the name. It therefore grants no name that is new to it until it has held a muster: every
+// other site, once it has the same set, has handed over what it knows of this site's names (N2).
+type Directory struct {
+	Sites []cluster.Site // sorted; every site that the roster of one of this site's nodes has listed, unless it is lost
+	View  uint64         // the hash of Sites
+
+	Founded  bool           // the first muster has ended
+	Departed []cluster.Site // lost since the last one ended
+	Awaited  []cluster.Site // by the one under way
+}
+
+// Registrars returns the sites that are told wherever a name's desktop goes. Only the first may grant the name.
+func (s *State) Registrars(name string) []cluster.Site { return rank(name, s.Directory.Sites) }
+
+// Registrar returns the first of them, or nothing before any daemon has joined.
+func (s *State) Registrar(name string) cluster.Site {
+	if sites := s.Registrars(name); len(sites) > 0 {
+		return sites[0]
+	}
+	return ""
+}
+
+// Grants reports whether this site has the last word on whether a name is free.
+func (s *State) Grants(name string) bool {
+	dir := s.Directory
+	if !dir.Founded || s.Registrar(name) != s.Site {
+		return false
+	}
+	// A desktop that was last seen at a lost site may have moved on.
+	return rank(name, slices.Concat(dir.Departed, []cluster.Site{s.Site}))[0] == s.Site && !slices.Contains(dir.Departed, s.Desktop(name).Site)
+}
+
+// rank is rendezvous hashing, so a site that comes or goes changes the order of no others. The hash is part of the ledger's format.
+func rank(name string, sites []cluster.Site) []cluster.Site {
+	var best [registrars]cluster.Site
+	var scores [registrars]uint64
+	seed := hashOf(name)
+	for _, site := range sites {
+		score := scramble(seed + scramble(hashOf(string(site))))
+		for i := range best {
+			if best[i] == "" || score > scores[i] {
+				best[i], site = site, best[i]
+				scores[i], score = score, scores[i]
+			}
+		}
+	}
+	return best[:min(len(sites), registrars)]
+}
+
+func hashOf(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return h.Sum64()
+}
+
+// scramble is the last step of SplitMix64.
+func scramble(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// announce has the record's sighting told to its name's registrars.
+func (t *txn) announce(d *Desktop) {
+	for _, site := range t.Registrars(d.Name) {
+		if site != t.Site {
+			d.tell(site)
+		}
+	}
+}
+
+// AddSites spreads names over sites that have formed since the daemons joined.
+type AddSites struct{ Sites []cluster.Site }
+
+func (c AddSites) apply(t *txn) error { //nolint:unparam // Command needs the result
+	t.addSites(c.Sites)
+	return nil
+}
+
+// addSites only takes names from this site, so it needs no muster of its own. One that is under way starts again.
+func (t *txn) addSites(roster []cluster.Site) {
+	dir := &t.Directory
+	sites := slices.Concat(dir.Sites, roster)
+	slices.Sort(sites)
+	sites = slices.DeleteFunc(slices.Compact(sites), func(s cluster.Site) bool { return t.LostSites[s] })
+	if slices.Equal(sites, dir.Sites) {
+		return
+	}
+	if dir.setSites(sites); !dir.Founded || len(dir.Awaited) > 0 {
+		t.muster()
+	}
+}
+
+func (t *txn) removeSite(site cluster.Site) {
+	dir := &t.Directory
+	if i := slices.Index(dir.Sites, site); i >= 0 {
+		dir.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
+		dir.Departed = append(dir.Departed, site)
+		t.muster()
+	}
+}
+
+func (d *Directory) setSites(sites []cluster.Site) {
+	sum := sha256.Sum256(fmt.Append(nil, sites))
+	d.Sites, d.View = sites, binary.BigEndian.Uint64(sum[:])
+}
+
+func (t *txn) muster() {
+	t.Directory.Awaited = slices.Clone(t.Directory.Sites)
+	t.Directory.heard(t.Site)
+}
+
+func (d *Directory) heard(site cluster.Site) {
+	if d.Awaited = slices.DeleteFunc(d.Awaited, func(s cluster.Site) bool { return s == site }); len(d.Awaited) == 0 {
+		d.Founded, d.Departed, d.Awaited = true, nil, nil
+	}
+}
+
+// Roll returns, in order, the sightings of up to limit of the names that come after the given one and that a site is a registrar of.
+func (s *State) Roll(site cluster.Site, after string, limit int) []Sighting {
+	var roll []Sighting
+	for _, name := range s.matching(func(d *Desktop) bool {
+		return d.Name > after && d.Presence != Unknown && slices.Contains(s.Registrars(d.Name), site)
+	}) {
+		if roll = append(roll, s.Desktops[name].Sighting()); len(roll) == limit {
+			break
+		}
+	}
+	return roll
+}
+
+// Enrol records a part of another site's Roll, which that site read while its directory had the given View.
+type Enrol struct {
+	Site cluster.Site
+	View uint64
+	Roll []Sighting
+	Last bool // and all the parts before it have been recorded
+}
+
+func (c Enrol) apply(t *txn) error {
+	if c.View != t.Directory.View || !slices.Contains(t.Directory.Awaited, c.Site) {
+		return ErrStale
+	}
+	for _, seen := range c.Roll {
+		if d := t.Desktop(seen.Name); d.Attempt != nil && seen.Epoch > d.Attempt.Epoch {
+			return fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
+		}
+	}
+	for _, seen := range c.Roll {
+		if seen.Epoch > t.Desktop(seen.Name).Epoch {
+			_ = Learn{seen}.apply(t) // refused for a desktop that is here, or on its way, and so exists
+		}
+	}
+	if c.Last {
+		t.Directory.heard(c.Site)
+	}
+	return nil
+}

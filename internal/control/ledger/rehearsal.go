@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// Rehearse returns the node that would take a desktop if it were moved here now, or the refusal. The state is as before afterwards.
+// For a move inside the site, c.On is the node.
+func (s *State) Rehearse(c Keep, now time.Time) (cluster.Node, error) {
+	old := s.Desktop(c.Name)
+	s.count(old, -1)
+	defer s.count(old, 1)
+	t, d := &txn{State: s, now: now}, old.clone()
+	if c.Site != s.Site {
+		err := c.change(t, d)
+		return d.Host.Node, err
+	}
+	if err := t.targets(d, c.On); err != nil {
+		return "", err
+	}
+	return c.On, t.seat(d, c.On, d.Replicas)
+}
+
+// Uses reports whether an image or a desktop's disk at this site has the layer, so that some node here should.
+// A pushed image does not count, since it is named before its layers come.
+func (s *State) Uses(layer page.Hash) bool {
+	for _, image := range s.Images {
+		if !image.Pushed && slices.Contains(image.Layers, layer) {
+			return true
+		}
+	}
+	return len(s.matching(func(d *Desktop) bool { return len(d.Replicas) > 0 && slices.Contains(d.Spec.Layers, layer) })) > 0
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// epochLead is more epochs than one desktop can have taken in entries that were lost.
+const epochLead = 1 << 20
+
+// A Restart makes a state safe to go on from although its last entries may be lost (X5).
+// It is no command: it is part of the forced log's first snapshot, so no node ever acts on the state without it.
+type Restart struct {
+	// Silent nodes are given up on at once, or with LockOut for good. They
+	// must be locked out if they could run the old ledger among themselves.
+	Silent  []cluster.Node
+	LockOut bool
+
+	// Elsewhere is where other sites run desktops. It makes up for departures that were lost. IDs are ignored.
+	Elsewhere []Sighting
+}
+
+// Left reports whether the sighting shows that a desktop has moved away, which its record does not.
+func (s *State) Left(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return d.Presence == Resident && seen.Site != s.Site && seen.Epoch > d.Epoch
+}
+
+// yield gives up the residents that have left.
+func (t *txn) yield(elsewhere []Sighting) {
+	for _, seen := range elsewhere {
+		if t.Left(seen) {
+			_ = t.edit(seen.Name, func(d *Desktop) error {
+				d.Presence, d.Site, d.Epoch, d.Highest = Away, seen.Site, seen.Epoch, max(d.Highest, seen.Epoch)
+				d.Term, d.Attempt, d.History = store.Term{Epoch: d.Highest, Index: t.Index}, nil, History{}
+				d.vacate()
+				return nil
+			})
+		}
+	}
+}
+
+// Restart changes a state that no ledger is following. No epoch is used again afterwards.
+func (s *State) Restart(r Restart, now time.Time) {
+	t := &txn{State: s, now: now}
+	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
+		if d.Highest += epochLead; d.Recovering() { // a lost entry may have booted its epoch
+			d.renew(t.Index)
+			d.Overlap = d.Epoch
+		}
+		if d.Deletion != nil { // or have restored it
+			d.Deletion = new(*d.Deletion)
+			d.Deletion.recount(now)
+		}
+	})
+	t.yield(r.Elsewhere)
+	t.Directory.Founded = false // a lost entry may have granted a name
+	t.muster()
+	for _, node := range r.Silent {
+		if r.LockOut {
+			t.setHealth(node, Lost, now)
+		} else if s.Nodes[node].Health != Absent {
+			t.setHealth(node, Gone, now)
+		}
+	}
+}

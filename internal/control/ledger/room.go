@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Each running desktop has an heir: the peer that will run it if its host dies. A node is given a desktop only
+// if it will still have the memory for all that it is heir to on any one other node. So a site whose nodes are
+// all up can lose any one of them, and that is known without solving a packing problem when it happens.
+
+// spareDisk is the part of a file system that is kept for the overlays on it to grow into.
+const spareDisk = 20
+
+// Load is what a node has been given.
+type Load struct {
+	Desktops int
+	Memory   int64 // of the desktops that it runs or is about to
+	Expected int64 // of those whose standbys it keeps
+	Copies   int
+	Disks    int64 // the full sizes of those copies
+}
+
+// A succession is a host and one of its desktops' heirs.
+type succession struct{ host, heir cluster.Node }
+
+// A pledge is the memory that an heir would need.
+type pledge struct{ running, expected int64 }
+
+// Space is the size of a node's file system, and how much of it was lately free. It is zero until the node has said.
+type Space struct{ Size, Free int64 }
+
+// SetSpace is a node's word about its own file system.
+type SetSpace struct{ Space }
+
+func (c SetSpace) apply(t *txn) error {
+	n := t.Nodes[t.by.Node]
+	grown := c.Free > n.Space.Free
+	n.Space = c.Space
+	if t.Nodes[t.by.Node] = n; grown { // it may have room for copies that found no node
+		t.editAll(func(d *Desktop) bool {
+			return d.Joining == "" && len(d.Replicas) > 0 && indexOf(d.Replicas, t.by.Node) < 0 && t.Degraded(d)
+		}, func(*Desktop) {})
+	}
+	return nil
+}
+
+// Load returns what a node has been given.
+func (s *State) Load(node cluster.Node) Load { return s.loads[node] }
+
+// count adds a record to the loads, or with a sign of -1 takes it off.
+func (s *State) count(d *Desktop, sign int) {
+	if delete(s.deleted, d.Name); sign > 0 && d.Presence == Resident && d.Deletion != nil {
+		s.deleted[d.Name] = true
+	}
+	for _, node := range d.Copies() {
+		l := s.loads[node]
+		l.Copies, l.Disks = l.Copies+sign, l.Disks+int64(sign)*d.Spec.DiskBytes
+		if d.InUse() && d.Host.Node == node {
+			l.Desktops += sign
+		}
+		s.loads[node] = l
+	}
+	host, memory := d.Host.Node, int64(sign)*d.memory()
+	switch {
+	case d.Attempt.Inbound():
+		if s.hold(succession{d.Attempt.To, d.Heir}, pledge{running: memory}); d.Presence == Resident {
+			s.hold(succession{host: host}, pledge{running: memory})
+		}
+	case d.homeless():
+		s.hold(succession{host: d.Heir}, pledge{running: memory})
+	case d.Presence == Resident:
+		s.hold(succession{host, d.Heir}, pledge{running: memory})
+	default:
+		s.hold(succession{host, d.Heir}, pledge{expected: memory})
+	}
+}
+
+// countClaim is count for a desktop that waits for its name.
+func (s *State) countClaim(c Claim, sign int) {
+	s.hold(succession{c.Host, c.Heir}, pledge{running: int64(sign) * c.MemoryBytes})
+}
+
+func (s *State) hold(at succession, memory pledge) {
+	if at.host == "" {
+		return
+	}
+	l := s.loads[at.host]
+	l.Memory, l.Expected = l.Memory+memory.running, l.Expected+memory.expected
+	if s.loads[at.host] = l; at.heir == "" {
+		return
+	}
+	p := s.pledges[at]
+	if s.pledges[at] = (pledge{p.running + memory.running, p.expected + memory.expected}); s.pledges[at] == (pledge{}) {
+		delete(s.pledges, at)
+	}
+}
+
+// memory returns what the desktop needs at this site, or will if it comes.
+func (d *Desktop) memory() int64 {
+	if d.Presence == Resident && d.Stopped || d.Attempt.Inbound() && d.Attempt.Stopped {
+		return 0
+	}
+	return d.Spec.MemoryBytes
+}
+
+// homeless reports whether the desktop waits for a node to run on. Its memory is held at its heir meanwhile.
+func (d *Desktop) homeless() bool { return d.Recovering() || d.Crowded }
+
+// Free returns the memory that a node has for failovers.
+func (s *State) Free(node cluster.Node) int64 { return s.Nodes[node].Memory - s.loads[node].Memory }
+
+// mayFail reports whether the site could fail a node over. With fewer nodes up, the room kept for that is in use.
+func (s *State) mayFail() bool {
+	up := 0
+	for _, n := range s.Nodes {
+		if n.Health == Up {
+			up++
+		}
+	}
+	return up >= Replication
+}
+
+// fits reports whether a node could run one more desktop, and still be heir to all that it is.
+func (s *State) fits(node cluster.Node, memory int64) bool {
+	var kept int64
+	mayFail := s.mayFail()
+	for host, n := range s.Nodes {
+		if mayFail || n.Health != Up {
+			kept = max(kept, s.pledges[succession{host, node}].running)
+		}
+	}
+	return memory == 0 || memory+kept <= s.Free(node)
+}
+
+// inherits reports whether an heir could take over one more of a host's desktops.
+func (s *State) inherits(at succession, memory int64) bool {
+	return memory == 0 || memory+s.pledges[at].running <= s.Free(at.heir)
+}
+
+// storing returns the test of whether a node's disk has room for another copy of a desktop's, which takes the given bytes at first.
+func (s *State) storing(spec Spec, bytes int64) func(cluster.Node) bool {
+	return func(node cluster.Node) bool {
+		space := s.Nodes[node].Space
+		return space.Size == 0 || space.Free-bytes >= min(space.Size/spareDisk, s.loads[node].Disks+spec.DiskBytes)
+	}
+}
+
+func (s *State) errNoMemory(memory int64) error {
+	return fmt.Errorf("site %s %w: no node that may take the desktop has %s of memory free", s.Site, ErrFull, size(memory))
+}
+
+func (s *State) errNoHeir(memory int64) error {
+	return fmt.Errorf("site %s %w: with another desktop of %s, it would lack the memory to fail a node over", s.Site, ErrFull, size(memory))
+}
+
+func (s *State) errNoDisk(node cluster.Node) error {
+	space := s.Nodes[node].Space
+	return fmt.Errorf("site %s %w: %s has %s of %s of disk free, which is too little for another copy", s.Site, ErrFull, node, size(space.Free), size(space.Size))
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// What a standby can be worth. Up to Likely, a worth is the chance that its desktop comes here next.
+const (
+	Likely = 1.0
+	Hinted = 2.0
+	Coming = 4.0 // a move has been requested
+)
+
+const (
+	// A hint, and a standby's worth above Likely, last this long.
+	hintLife = 12 * time.Hour
+
+	// A request counts as a hint after this long, since the destination does not hear when one is cancelled.
+	requestLife = time.Hour
+
+	// A standby that nobody refreshes loses half its worth in this time, which is longer than a long weekend.
+	halfLife = 7 * 24 * time.Hour
+)
+
+// WorthAt returns what the desktop's standby at this site is worth.
+func (d *Desktop) WorthAt(now time.Time) float64 {
+	age := max(now.Sub(d.Valued), 0)
+	switch {
+	case d.Worth > Likely && age < requestLife:
+		return d.Worth
+	case d.Worth > Likely && age < hintLife:
+		return Hinted
+	}
+	return min(d.Worth, Likely) * math.Exp2(-age.Hours()/halfLife.Hours())
+}
+
+// Spread comes before the first copy of a desktop is sent to a site, so that the site hears of its deletion.
+type Spread struct {
+	Name string
+	Site cluster.Site
+}
+
+func (c Spread) apply(t *txn) error {
+	return t.editSettled(c.Name, func(d *Desktop) error {
+		if d.Deletion != nil && d.Pending() == nil {
+			return ErrStale
+		}
+		d.spread(c.Site)
+		return nil
+	})
+}
+
+func (h *History) spread(site cluster.Site) {
+	if !slices.Contains(h.Standbys, site) {
+		h.Standbys = append(h.Standbys, site)
+	}
+}
+
+// Keep gives a desktop that runs elsewhere a keeper and replicas here, to copy it into. It grants no rights.
+type Keep struct {
+	Sighting
+	Spec Spec
+	On   cluster.Node // empty leaves the choice to the site
+
+	Worth float64
+	Bytes int64 // about what a new copy takes on a node's disk
+}
+
+func (c Keep) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error { return c.change(t, d) })
+}
+
+func (c Keep) change(t *txn, d *Desktop) error {
+	if d.Presence == Resident || d.Attempt != nil {
+		return fmt.Errorf("desktop %s is %w at %s", c.Name, ErrBusy, t.Site)
+	}
+	if err := cmp.Or(t.Receives(c.On), d.learn(c.Sighting)); err != nil {
+		return err
+	}
+	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged {
+		return ErrStale
+	}
+	d.Spec, d.Worth, d.Valued = c.Spec, c.Worth, t.now
+	return t.rekeep(d, c.On, c.Bytes)
+}
+
+// rekeep places a standby, and fences its last keeper if that has changed.
+func (t *txn) rekeep(d *Desktop, on cluster.Node, bytes int64) error {
+	keeper, revoked := d.Host, d.Revoked
+	if err := t.place(d, on, t.storing(d.Spec, bytes)); err != nil {
+		return err
+	}
+	if d.Host != keeper || revoked {
+		d.Term = store.Term{Epoch: d.Highest, Index: t.Index}
+	}
+	return nil
+}
+
+// Discard gives up a standby, to make room for others.
+type Discard struct {
+	Name string
+	Term store.Term
+}
+
+func (c Discard) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if d.Presence != Away || d.Attempt != nil || d.Term != c.Term {
+			return ErrStale
+		}
+		d.vacate()
+		return nil
+	})
+}

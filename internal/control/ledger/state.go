@@ -1,0 +1,95 @@
+// Package ledger is a site's agreed record of its nodes, desktops, epochs and attempts,
+// and the commands that change it. Labels such as M1 are the rules of docs/ownership.md.
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+)
+
+// The reasons for which a command is refused.
+var (
+	ErrNotHere  = errors.New("not at this site")
+	ErrBusy     = errors.New("in the middle of a cutover")
+	ErrStale    = errors.New("overtaken by a later change")
+	ErrExists   = errors.New("already exists")
+	ErrFull     = errors.New("is full")
+	ErrDegraded = errors.New("has fewer than two nodes up")
+	ErrLost     = errors.New("declared lost")
+)
+
+// An Image is a stack of layers, bottom first.
+type Image struct {
+	Layers []page.Hash
+	Size   int64
+
+	// Pushed means that every node of the site is to hold the layers, which may not have reached the site yet.
+	Pushed bool `cbor:",omitempty"`
+}
+
+// State is what a ledger's entries add up to. Only commands change it.
+type State struct {
+	Site      cluster.Site
+	Index     uint64 // of the last entry applied
+	Version   int    // of the protocol, that every node speaks; it never falls
+	Nodes     map[cluster.Node]Node
+	Desktops  map[string]*Desktop `cbor:"-"`
+	Claims    map[string]Claim    // desktops that will be created here if their names are free
+	Images    map[string]Image
+	LostSites map[cluster.Site]bool
+	Uplink    Uplink
+	Revoked   Revocations
+	Directory Directory
+	Events    Events `cbor:"-"`
+
+	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
+	Pause      Pause                  `cbor:",omitzero"`
+	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
+
+	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
+
+	speaks int // the version of this daemon
+
+	// Derived from Desktops and Claims.
+	loads   map[cluster.Node]Load
+	pledges map[succession]pledge
+	deleted map[string]bool // residents that have a Deletion
+}
+
+// NewState returns the state of a ledger that has no entries.
+func NewState(site cluster.Site) *State {
+	return &State{
+		Site: site, Version: firstVersion, speaks: wan.Version,
+		Nodes: map[cluster.Node]Node{}, Desktops: map[string]*Desktop{}, Claims: map[string]Claim{},
+		Images: map[string]Image{}, LostSites: map[cluster.Site]bool{}, Revoked: newRevocations(),
+		Erasures: map[string]Erasure{}, loads: map[cluster.Node]Load{}, pledges: map[succession]pledge{}, deleted: map[string]bool{},
+	}
+}
+
+// Desktop returns the record of a name, which is empty for one never seen.
+func (s *State) Desktop(name string) *Desktop {
+	if d, ok := s.Desktops[name]; ok {
+		return d
+	}
+	return &Desktop{Name: name}
+}
+
+// Names returns the name of every record, sorted.
+func (s *State) Names() []string { return slices.Sorted(maps.Keys(s.Desktops)) }
+
+// matching returns the names of the records that match, sorted.
+func (s *State) matching(match func(*Desktop) bool) []string {
+	var names []string
+	for name, d := range s.Desktops {
+		if match(d) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Every node must make the same of each entry, whatever its release. So each daemon says, as it joins, which version of
+// the protocol it speaks, and the ledger is in the newest that all do. A release that adds a command, or a field that changes
+// what one does, makes that command novel. One that changes what an old command does must look at State.Version as it applies it.
+
+// firstVersion is that of a new ledger.
+const firstVersion = 1
+
+// ErrTooNew refuses a command that some node of the site would not understand.
+var ErrTooNew = errors.New("needs a newer release on every node of the site")
+
+// A novel command needs a later version than the first. That goes into the entry beside it, so that
+// a daemon which cannot read the command refuses it just as the others do.
+type novel interface{ needs() int }
+
+// agree raises the version to the newest that every node speaks. One that is away holds it back, until it is declared lost.
+func (t *txn) agree() {
+	var spoken []int
+	for _, n := range t.Nodes {
+		if n.Health != Lost {
+			spoken = append(spoken, n.Version)
+		}
+	}
+	if len(t.Nodes) < cluster.MinNodes || len(spoken) == 0 || slices.Min(spoken) <= t.Version { // a new site has yet to hear from its founders
+		return
+	}
+	t.Version = slices.Min(spoken)
+	t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
+}
+
+// admits refuses a command that needs a later version than the ledger's.
+func (s *State) admits(version int) error {
+	if version <= s.Version {
+		return nil
+	}
+	var behind []cluster.Node
+	for node, n := range s.Nodes {
+		if n.Health != Lost && n.Version < version {
+			behind = append(behind, node)
+		}
+	}
+	slices.Sort(behind)
+	return fmt.Errorf("this %w: it is part of protocol version %d, and %s is in %d until these have started on that: %v", ErrTooNew, version, s.Site, s.Version, behind)
+}
+
+// followable says why this daemon cannot follow the ledger, if it cannot.
+func (s *State) followable() error {
+	if s.Version > s.speaks {
+		return fmt.Errorf("site %s has moved on to protocol version %d, and this release speaks %d: install the release that its other nodes run", s.Site, s.Version, s.speaks)
+	}
+	return nil
+}

@@ -1,0 +1,279 @@
+// Package replica keeps a desktop's overlay on three nodes of a site, by rules D1 and D2 of docs/ownership.md.
+//
+// One replica at a time has a Writer, which streams its writes to the others. There is no
+// history to replay: a peer that has missed anything is compared with the writer by hash
+// tree and sent the blocks that differ, while new writes go on reaching it.
+//
+// A replica's position says which writes it is sure to hold. It does not move during such a
+// copy, which only ever replaces a block with the writer's own, so a copy that is cut short
+// still holds every acknowledged write up to its position, or that write's successor.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	maxCommit   = 4 << 20 // bytes behind one sync
+	tidyPerStep = 256 << 10
+	awaitMore   = 5 * time.Millisecond // before a sync that was put off for the rest of a write
+	retryDisk   = 250 * time.Millisecond
+)
+
+// ErrFenced means that another writer has taken over. A write that fails with it may or may not have happened.
+var ErrFenced = errors.New("this node no longer owns the disk")
+
+// Config says what a Replica works with.
+type Config struct {
+	Desktop string
+	Pages   int
+	FS      vfs.FS
+	Dir     string
+	Loop    loop.Loop
+	Log     *slog.Logger
+	Send    func(to cluster.Node, msg any)
+	Copies  *Throttle // shared by the node's replicas
+
+	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
+	MayWrite func(cluster.Member, store.Term) bool
+
+	// Frozen reports whether the replica must stay as it is for now. Writers are asked to wait.
+	Frozen func() bool
+
+	// Others returns the other nodes that hold the disk.
+	Others func() []cluster.Node
+
+	// Forfeited reports whether an operator has given up the Lost block, so that the newest that is left may take its place.
+	Forfeited func(store.RotError) bool
+
+	// Changed is called when any answer that the replica or its writer gives may have changed.
+	Changed func()
+}
+
+// A Replica is one node's copy of one disk. Its methods are called on the loop, except for Store.
+type Replica struct {
+	cfg   Config
+	store atomic.Pointer[store.Store]
+
+	queue   []change // not yet durable; a worker has a few while busy
+	stored  int      // how many of them the store has been given by commits that did not sync
+	syncs   uint64
+	busy    bool
+	tidying bool
+	err     error // why the store must be opened again
+	damaged bool
+	closing func()
+
+	stamp store.Stamp    // durable
+	tree  *hashtree.Tree // durable; nil until the store is open
+	fence store.Term     // no lower term may write
+	whole bool           // the last change that was queued carried a position
+
+	writer  *Writer
+	session *session
+	repairs map[page.Number]*repair
+	lost    *store.RotError // one of them
+}
+
+// A change is one Append to the store.
+type change struct {
+	blocks   []store.Block
+	position *store.Position // nil leaves it as it is
+	opened   cluster.Epoch
+	opening  bool // the first record of a term that this node leads
+	mend     bool // write a block only over a rotten copy of itself
+	touch    bool // write a record even if nothing changes
+	more     bool // the next change is about to come, and one sync should serve both
+	done     func()
+}
+
+// Open starts to open the replica, creating it if need be.
+func Open(cfg Config) *Replica {
+	r := &Replica{cfg: cfg, repairs: map[page.Number]*repair{}}
+	r.work()
+	return r
+}
+
+// Store returns the store for reading, from any goroutine, or nil before it is open.
+// It shows writes that are not yet acknowledged. After store.ErrClosed, ask for it again.
+func (r *Replica) Store() *store.Store { return r.store.Load() }
+
+// Usable reports whether the store is open and sound.
+func (r *Replica) Usable() bool { return r.tree != nil && !r.damaged && r.closing == nil }
+
+// Damaged reports whether the copy is beyond use, and must be unlisted and then removed.
+func (r *Replica) Damaged() bool { return r.damaged }
+
+// Err returns why the disk cannot be written at present. Writes wait until it can.
+func (r *Replica) Err() error { return r.err }
+
+// Idle reports whether the replica is usable and has synced all that it was given.
+func (r *Replica) Idle() bool { return r.Usable() && len(r.queue) == 0 }
+
+// Stamp returns what is durable.
+func (r *Replica) Stamp() store.Stamp { return r.stamp }
+
+// Tree returns the hashes of what is durable. It may be read from any goroutine, and must not be Set.
+func (r *Replica) Tree() *hashtree.Tree { return r.tree }
+
+// Holds reports whether the replica has synced exactly the disk with the given root, and its position.
+func (r *Replica) Holds(root page.Hash) bool { return r.Idle() && r.whole && r.tree.Root() == root }
+
+// LogOpen durably records that ownership may pass in the given epoch.
+// It moves neither the position nor the fence, since the attempt may yet end as STAYED.
+func (r *Replica) LogOpen(epoch cluster.Epoch, done func()) {
+	r.enqueue(change{opened: epoch, done: done})
+}
+
+// Touch syncs a record that changes nothing, to show that the disk is answering.
+func (r *Replica) Touch(done func()) { r.enqueue(change{touch: true, done: done}) }
+
+// Close stops the replica, and calls done once its files are closed.
+func (r *Replica) Close(done func()) {
+	r.session = nil
+	r.closing = func() {
+		r.cfg.Loop.Go(func() {
+			if s := r.Store(); s != nil {
+				_ = s.Close() // all that counts has been synced
+			}
+		}, done)
+	}
+	r.Resign()
+	r.work()
+}
+
+// lastPosition returns the position that the replica will have once it has synced all that it was given.
+func (r *Replica) lastPosition() store.Position {
+	for _, c := range slices.Backward(r.queue) {
+		if c.position != nil {
+			return *c.position
+		}
+	}
+	return r.stamp.Position
+}
+
+func (r *Replica) enqueue(c change) {
+	r.queue = append(r.queue, c)
+	r.work()
+}
+
+// flush calls done once all that is queued is durable.
+func (r *Replica) flush(done func()) {
+	if r.Idle() {
+		done()
+	} else {
+		r.enqueue(change{done: done})
+	}
+}
+
+// work starts the next job on the store, if it is free.
+func (r *Replica) work() {
+	switch {
+	case r.busy:
+	case r.closing != nil:
+		r.busy = true
+		r.closing()
+	case r.damaged:
+	case r.tree == nil || r.err != nil || len(r.queue) > r.stored:
+		r.commit()
+	}
+}
+
+// commit writes a group of changes behind one sync. After a failure it opens the store
+// again and repeats them, which does no harm to those that reached the disk.
+func (r *Replica) commit() {
+	n, size := 0, 0
+	for ; n < len(r.queue) && size < maxCommit; n++ {
+		size += sizeOf(r.queue[n].blocks)
+	}
+	job := commit{changes: r.queue[r.stored:n:n], size: size, reopen: r.tree == nil || r.err != nil}
+	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
+	r.busy = true
+	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
+}
+
+// putOff leaves changes in the store without a sync, until more come or it is clear that none will.
+func (r *Replica) putOff(count int) {
+	if syncs := r.syncs; r.stored == 0 {
+		r.cfg.Loop.After(awaitMore, func() {
+			if r.syncs == syncs {
+				r.enqueue(change{})
+			}
+		})
+	}
+	r.stored, r.busy = r.stored+count, false
+	r.work()
+}
+
+func (r *Replica) committed(job *commit) {
+	if job.err == nil && !job.sync {
+		r.putOff(len(job.changes))
+		return
+	}
+	group := r.queue[:r.stored+len(job.changes)]
+	r.stored, r.syncs = 0, r.syncs+1
+	if job.err != nil && r.err == nil {
+		r.cfg.Log.Error("cannot write a replica", "error", job.err)
+	}
+	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged)
+	if job.err != nil {
+		r.cfg.Loop.After(retryDisk, func() { r.busy = false; r.work() })
+		r.cfg.Changed()
+		return
+	}
+	r.stamp, r.tree = job.stamp, job.tree
+	if r.stamp.Position.Term.Compare(r.fence) > 0 {
+		r.fence = r.stamp.Position.Term
+	}
+	r.queue = r.queue[len(group):]
+	for _, c := range group {
+		if c.done != nil && r.closing == nil {
+			c.done()
+		}
+	}
+	clear(group)
+	r.busy = false
+	r.work()
+	if job.untidy {
+		r.tidy()
+	}
+	r.cfg.Changed()
+}
+
+// tidy runs the store's upkeep beside its commits, a step at a time, until none is due.
+func (r *Replica) tidy() {
+	if r.tidying || r.closing != nil {
+		return
+	}
+	var more bool
+	var err error
+	s := r.Store()
+	r.tidying = true
+	r.cfg.Loop.Go(func() { more, err = s.Tidy() }, func() {
+		if r.tidying = false; err != nil {
+			r.Touch(nil) // the store refuses that too, and is opened again as after any failure
+		} else if more {
+			r.tidy()
+		}
+	})
+}
+
+func sizeOf(blocks []store.Block) int {
+	const entry = 64
+	size := entry * (len(blocks) + 1)
+	for _, b := range blocks {
+		size += len(b.Data)
+	}
+	return size
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const retryListing = 250 * time.Millisecond
+
+// A Peer is another node that a writer keeps up to date.
+type Peer struct {
+	Member cluster.Member
+
+	// A change in either of these voids all that the peer has said.
+	Joined, Unlistings uint64
+
+	// Listed means that the peer's acknowledgements count (D1).
+	Listed bool
+
+	// Replaces is the node whose place an unlisted peer will take, if any.
+	Replaces cluster.Node
+}
+
+// Role says how a Writer works.
+type Role struct {
+	Term store.Term
+
+	// Standby makes writes wait for every peer that is keeping up, and for none that is not.
+	// Nothing is promised about them, and so the slowest peer sets the pace.
+	Standby bool
+
+	// List asks the ledger to list a peer that has caught up (D2).
+	List func(p Peer, done func())
+}
+
+// A Writer is the source of a disk's writes for one term.
+type Writer struct {
+	r        *Replica
+	role     Role
+	base     store.Position // the earliest of the disk that the term began with
+	shared   bool           // a peer has been sent a position of this term
+	position store.Position // of the last write
+	synced   store.Position // here
+	writes   []write        // not yet acknowledged, oldest first
+	links    []*link
+	sessions uint64
+	listing  *listing
+}
+
+type write struct {
+	position store.Position
+	done     func(error)
+}
+
+// A listing is D2 under way. The replaced node's acknowledgements have not counted alone since barrier.
+type listing struct {
+	link     *link
+	barrier  store.Position
+	proposed bool
+}
+
+// Writer returns the replica's writer, or nil.
+func (r *Replica) Writer() *Writer { return r.writer }
+
+// Lead makes this replica, which must be usable, the one that the others follow,
+// and writes the term's first record. It does nothing if a later term has fenced it.
+func (r *Replica) Lead(role Role, acknowledged func(error)) {
+	if role.Term.Compare(r.fence) <= 0 {
+		return
+	}
+	r.Resign()
+	r.fence, r.session, r.whole = role.Term, nil, true
+	base := r.lastPosition()
+	if base == r.stamp.Position {
+		base = r.stamp.Since // earlier terms may have ended with only their first records, which no peer has
+	}
+	r.writer = &Writer{r: r, role: role, base: base, position: store.Position{Term: role.Term}}
+	r.writer.Write(nil, false, acknowledged)
+}
+
+// Resign ends the replica's writer, if it has one. Its unacknowledged writes fail with ErrFenced.
+func (r *Replica) Resign() {
+	w := r.writer
+	if w == nil {
+		return
+	}
+	r.writer = nil
+	w.SetPeers(nil)
+	for _, wr := range w.writes {
+		wr.done(ErrFenced)
+	}
+	w.writes = nil
+}
+
+// Term returns the writer's term.
+func (w *Writer) Term() store.Term { return w.role.Term }
+
+// Drained reports whether every write has been acknowledged.
+func (w *Writer) Drained() bool { return len(w.writes) == 0 }
+
+// InStep returns the peers that hold the whole disk and are sent each write as it is made.
+func (w *Writer) InStep() []cluster.Member {
+	var peers []cluster.Member
+	for _, l := range w.links {
+		if l.inStep() {
+			peers = append(peers, l.peer.Member)
+		}
+	}
+	return peers
+}
+
+// Unanswered yields the peers that owe an answer, each with the time since which it has given none.
+func (w *Writer) Unanswered() iter.Seq2[cluster.Member, clock.Time] {
+	return func(yield func(cluster.Member, clock.Time) bool) {
+		for _, l := range w.links {
+			if l.unanswered != 0 && !yield(l.peer.Member, l.unanswered) {
+				return
+			}
+		}
+	}
+}
+
+// Copying reports whether a peer is answering, but is not yet in step.
+func (w *Writer) Copying() bool {
+	return slices.ContainsFunc(w.links, func(l *link) bool { return l.answering() && !l.inStep() })
+}
+
+// Write stores the blocks, which must not be changed afterwards. It calls done once they,
+// and all earlier writes, are synced here and on a listed peer (D1), however long that takes.
+//
+// More says that another write will follow at once, so that replicas can store this one meanwhile and sync
+// them together. If none does, they sync a few milliseconds late.
+func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
+	w.position.Seq++
+	position := w.position
+	w.writes = append(w.writes, write{position, done})
+	w.r.enqueue(change{blocks: blocks, position: &position, opening: position.Seq == 1 && len(blocks) == 0, more: more, done: func() {
+		w.synced = position
+		w.advance()
+	}})
+	// Go runs the newest goroutine first and without a wake-up, and the way through a peer is the longer.
+	for _, l := range w.links {
+		l.forward(blocks, more)
+	}
+}
+
+// SetPeers says which nodes to keep up to date.
+func (w *Writer) SetPeers(peers []Peer) {
+	old := w.links
+	w.links = nil
+	for _, p := range peers {
+		i := slices.IndexFunc(old, func(l *link) bool {
+			return l.peer.Member == p.Member && l.peer.Joined == p.Joined && l.peer.Unlistings == p.Unlistings
+		})
+		if i < 0 {
+			w.links = append(w.links, newLink(w, p))
+			continue
+		}
+		if l := w.listing; l != nil && l.link == old[i] && !l.proposed && p != old[i].peer {
+			w.listing = nil
+		}
+		old[i].peer = p
+		w.links, old = append(w.links, old[i]), slices.Delete(old, i, i+1)
+	}
+	for _, l := range old {
+		l.close()
+	}
+	w.advance()
+}
+
+// advance acknowledges the writes that it can, and takes the next step of a listing.
+func (w *Writer) advance() {
+	if w.r.writer != w {
+		return
+	}
+	w.list()
+	for len(w.writes) > 0 && w.safe(w.writes[0].position) {
+		done := w.writes[0].done
+		w.writes = w.writes[1:]
+		done(nil)
+	}
+}
+
+func (w *Writer) safe(p store.Position) bool {
+	if w.synced.Compare(p) < 0 {
+		return false
+	}
+	if w.role.Standby {
+		return !slices.ContainsFunc(w.links, func(l *link) bool { return l.phase == streaming && l.synced.Compare(p) < 0 })
+	}
+	return slices.ContainsFunc(w.links, func(l *link) bool {
+		// A peer that is being replaced counts only along with its successor, since the ledger may list either.
+		leaving := w.listing != nil && w.listing.link.peer.Replaces == l.peer.Member.Node && w.listing.link.synced.Compare(p) < 0
+		return l.peer.Listed && !leaving && l.synced.Compare(p) >= 0
+	})
+}
+
+func (w *Writer) list() {
+	if l := w.listing; l != nil && !l.proposed && !l.link.inStep() {
+		w.listing = nil
+	}
+	if w.listing == nil {
+		i := slices.IndexFunc(w.links, func(l *link) bool { return l.inStep() && !l.peer.Listed && l.relist <= w.r.cfg.Loop.Now() })
+		if i < 0 {
+			return
+		}
+		w.listing = &listing{link: w.links[i], barrier: w.position}
+	}
+	l := w.listing
+	if l.proposed || l.link.synced.Compare(l.barrier) < 0 {
+		return
+	}
+	l.proposed = true
+	w.role.List(l.link.peer, func() {
+		w.listing, l.link.relist = nil, w.r.cfg.Loop.Now().Add(retryListing)
+		w.r.cfg.Loop.After(retryListing, w.advance)
+		w.advance()
+	})
+}

@@ -1,0 +1,322 @@
+// Package site is a node's control plane. An Agent follows its site's ledger and makes the node
+// do what the ledger says: hold replicas, run desktops under the lease, take its part in attempts,
+// and while it leads, judge the other nodes and settle what they left open.
+//
+// It decides from present state rather than from events, so a missed message or a restart costs
+// only time. It runs on a loop and reaches the world only through its Config. Labels such as
+// D3 are the rules of docs/ownership.md.
+package site
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// ErrLost is why the daemon of a node that has been declared lost stops.
+var ErrLost = errors.New("an operator has declared this node lost")
+
+// Config says what an Agent works with. Its functions are called on the loop, and must not block.
+type Config struct {
+	Self          cluster.Member
+	Roster        *cluster.Roster
+	Release       string
+	Memory        int64 // for desktops
+	FailoverAfter time.Duration
+	SnapshotEvery uint64 // entries of the ledger; zero for the default
+
+	Loop loop.Loop
+	Rand *rand.Rand
+	Log  *slog.Logger
+	FS   vfs.FS
+	Dir  string
+
+	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
+	Intact  bool
+	Adopted []guest.Control
+
+	// Send carries one of Messages to another node, or loses it.
+	Send func(to cluster.Node, msg any)
+
+	// Boot creates a guest, paused, to boot the desktop in.
+	Boot func(d *ledger.Desktop, done func(guest.Control, error))
+
+	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.
+	Erase func(ledger.Erasure) error
+
+	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
+	Admitted func()
+
+	// Changed is called when a record has changed, from the time that the agent has joined its site.
+	Changed func(*ledger.Desktop)
+
+	// Failed is called when the daemon cannot go on.
+	Failed func(error)
+}
+
+// An Agent is a node's control plane. Its methods are called on its loop.
+type Agent struct {
+	cfg    Config
+	member *consensus.Member
+	ledger *ledger.Ledger
+	joined uint64     // the index at which this daemon joined; it does nothing before
+	lease  clock.Time // its end
+
+	passed      clock.Time // the end of the lease that was last passed on to the desktops
+	leasedSince clock.Time // without a lapse
+	reporting   bool       // the file system's space
+
+	desktops map[string]*desktop // that the node has any part in
+	lessees  []*desktop          // all that are leasing, and some that were at the last renewal
+	failing  map[string]error    // replicas that cannot be written
+	removing map[string]bool     // folders
+	errands  map[string]*errand
+	searches map[uint64]*search
+	copies   replica.Throttle
+	warden   warden
+	muster   muster
+	steward  *steward
+	sexton   *sexton
+	surveyed map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
+
+	heraldAlarm *loop.Alarm
+}
+
+// Open reads the node's ledger. It blocks, so it is called before the loop runs anything else.
+func Open(cfg Config) (*Agent, error) {
+	a := &Agent{
+		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{}, removing: map[string]bool{},
+		errands: map[string]*errand{}, searches: map[uint64]*search{},
+	}
+	a.warden.a, a.heraldAlarm = a, loop.NewAlarm(cfg.Loop, a.herald)
+	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.repeat)}
+	a.steward, a.sexton = newSteward(a), newSexton(a)
+	a.ledger = ledger.New(ledger.Config{
+		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
+		Submit:  func(entry []byte) { a.member.Submit(entry) },
+		Changed: a.changed,
+	})
+	if err := cfg.FS.MkdirAll(a.desktopsDir()); err != nil {
+		return nil, err
+	}
+	var err error
+	a.member, err = consensus.Open(consensus.Config{
+		Self: cfg.Self.Node, Site: a.group(), Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
+		FS: cfg.FS, Path: path.Join(cfg.Dir, "ledger"), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
+		Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
+	})
+	return a, err
+}
+
+// Start begins to take part in the site.
+func (a *Agent) Start() { a.member.Start() }
+
+// Close closes the agent's files, once the loop has stopped. Desktops go on running while their leases last.
+func (a *Agent) Close() error {
+	errs := []error{a.member.Close()}
+	for _, d := range a.desktops {
+		if d.replica != nil && d.replica.Store() != nil {
+			errs = append(errs, d.replica.Store().Close())
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Self returns the node in its present incarnation.
+func (a *Agent) Self() cluster.Member { return a.cfg.Self }
+
+// State returns the node's copy of the ledger, which may lag. Its records may be kept and read from any goroutine.
+func (a *Agent) State() *ledger.State { return a.ledger.State }
+
+// Current reports whether the node has joined and holds a lease, so that its State is at most a lease old.
+func (a *Agent) Current() bool { return a.joined != 0 && a.now() < a.lease }
+
+// Propose applies a command to the ledger once, however long that takes, and calls done unless it is nil.
+func (a *Agent) Propose(c ledger.Command, done func(error)) { a.ledger.Propose(c, done) }
+
+// Poke makes the agent look at a desktop again, as it must when the desktop's process has ended.
+func (a *Agent) Poke(name string) {
+	if d := a.desktops[name]; d != nil {
+		d.reconcile()
+	}
+}
+
+// Send sends a message to any node, this one included.
+func (a *Agent) Send(to cluster.Node, msg any) {
+	if to == a.cfg.Self.Node {
+		a.cfg.Loop.After(0, func() { a.Receive(a.cfg.Self, msg) })
+	} else {
+		a.cfg.Send(to, msg)
+	}
+}
+
+// sendSite sends a message to one node of a site, and to the next for each repeat.
+func (a *Agent) sendSite(site cluster.Site, turn int, msg any) {
+	if nodes := a.cfg.Roster.Nodes(site); len(nodes) > 0 {
+		a.Send(nodes[turn%len(nodes)], msg)
+	}
+}
+
+// Receive takes one of Messages.
+func (a *Agent) Receive(from cluster.Member, msg any) {
+	local := from.Node.Site() == a.site()
+	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) {
+		if _, raft := msg.(consensus.Raft); raft && local {
+			a.Send(from.Node, Lost{})
+		}
+		return // but a census is answered, since that is how a lost node that restarts learns its fate
+	}
+	switch msg := msg.(type) {
+	case Lost:
+		if local && a.joined != 0 {
+			a.quit(ErrLost)
+		}
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
+		if local {
+			a.survey(from)
+			a.member.Receive(from.Node, msg)
+		}
+	default:
+		if a.joined != 0 {
+			a.dispatch(from, local, msg)
+		}
+	}
+}
+
+func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
+	switch msg := msg.(type) {
+	case replica.Message:
+		if d := a.desktops[msg.Disk()]; local && d != nil && d.replica != nil {
+			d.replica.Receive(from, msg)
+		}
+	case handoff.Inquiry:
+		a.inquired(from.Node, msg)
+	case handoff.Verdict:
+		a.judged(from.Node, msg)
+	case handoff.Closed:
+		a.confirmed(from.Node, msg)
+	case handoff.Vote:
+		a.voted(from, msg)
+	case handoff.Message:
+		a.attempted(from, msg)
+	case Heartbeat:
+		a.warden.heard(from.Node, msg)
+	case Read:
+		a.read(from.Node, msg)
+	case Reading:
+		a.readingCame(from, msg)
+	case Revoked:
+		a.revoked(from.Node, msg)
+	case Paused:
+		a.steward.paused(from.Node, msg)
+	case PausedHeard:
+		a.steward.pausedHeard(from.Node, msg)
+	case Purge:
+		a.sexton.purge(from.Node, msg)
+	case Purged:
+		a.sexton.purged(from.Node, msg)
+	case RevokedHeard:
+		a.revokedHeard(from.Node, msg)
+	default:
+		a.dispatchDirectory(from.Node, msg)
+	}
+}
+
+func (a *Agent) now() clock.Time     { return a.cfg.Loop.Now() }
+func (a *Agent) site() cluster.Site  { return a.cfg.Self.Node.Site() }
+func (a *Agent) desktopsDir() string { return path.Join(a.cfg.Dir, "desktops") }
+
+// changed follows the ledger.
+func (a *Agent) changed(names []string) {
+	switch joined := a.ledger.Joined(); {
+	case a.ledger.Nodes[a.cfg.Self.Node].Health == ledger.Lost:
+		a.quit(ErrLost)
+		return
+	case a.joined != 0 && joined != a.joined:
+		a.quit(errors.New("another daemon has joined the site under this node's name"))
+		return
+	case joined == 0:
+		return
+	case a.joined == 0:
+		a.joined = joined
+		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
+		a.adopt()
+		a.sweep()
+		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
+		defer a.leased(a.lease)
+	}
+	for _, name := range names {
+		record := a.ledger.Desktop(name)
+		if a.desktops[name] != nil || slices.Contains(record.Copies(), a.cfg.Self.Node) {
+			a.desktop(name).reconcile()
+		}
+		a.runErrand(name)
+		a.cfg.Changed(record)
+	}
+	a.muster.follow()
+	a.steward.follow()
+	a.sexton.follow()
+	if len(a.ledger.Revoked.Owed) > 0 {
+		a.heraldAlarm.In(heraldRepeat)
+	}
+}
+
+func (a *Agent) quit(err error) {
+	a.joined = 0
+	for _, m := range a.cfg.Adopted {
+		m.Kill()
+	}
+	for _, d := range a.desktops {
+		for _, m := range []guest.Control{d.machine, d.blank} {
+			if m != nil {
+				m.Kill()
+			}
+		}
+	}
+	a.cfg.Failed(err)
+}
+
+// leased passes the node's lease on to the desktops that the ledger lets it run (L1).
+func (a *Agent) leased(until clock.Time) {
+	a.lease = until
+	if a.joined == 0 {
+		a.ledger.Join()
+		return
+	}
+	lapsed := a.now() >= a.passed
+	if a.passed = until; lapsed {
+		a.leasedSince = a.now()
+	}
+	for _, d := range a.lessees {
+		d.renew(lapsed)
+	}
+	a.lessees = slices.DeleteFunc(a.lessees, func(d *desktop) bool {
+		d.enlisted = d.leasing()
+		return !d.enlisted
+	})
+	a.warden.leased()
+}
+
+func (a *Agent) elected() {
+	a.cfg.Loop.After(0, func() {
+		a.ledger.Resubmit()
+		a.muster.repeat()
+		for _, name := range slices.Sorted(maps.Keys(a.errands)) {
+			a.runErrand(name)
+		}
+	})
+}

@@ -1,0 +1,236 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// ErrChecksum means that an image is not what its source had at the pause.
+var ErrChecksum = errors.New("the checksums differ")
+
+// A party is a handoff.Destination or a handoff.Peer.
+type party interface {
+	Receive(now clock.Time, from cluster.Member, msg handoff.Message)
+	Logged(now clock.Time)
+	Tick(now clock.Time) clock.Time
+}
+
+// An arrival is an inbound attempt in which this node is a replica.
+type arrival struct {
+	d      *desktop
+	epoch  cluster.Epoch
+	listed bool
+	party  party // once the replica is open
+
+	touching *replica.Replica
+	touched  bool
+
+	image    *Image // once verified
+	verified clock.Time
+	ran      bool // ownership has passed to this node
+}
+
+// An Image is a desktop's state at the pause, as the destination's host has received it.
+type Image struct {
+	Machine guest.Control // nil for a stopped desktop
+	Report  ledger.Report // with both sides' checksums
+
+	// Settled is called when the attempt has closed. Until then the image must not be changed,
+	// and the machine is the agent's. It stays so if the desktop has moved.
+	Settled func(moved bool)
+}
+
+// accept opens the attempt that another site asks for (M2).
+func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
+	rec, w := d.record, d.writer()
+	decline := func(reason any) {
+		d.Send(from.Node, handoff.Decline{ID: p.ID, Reason: fmt.Sprint(reason), Highest: d.record.Highest})
+	}
+	switch {
+	case d.proposing || rec.Attempt != nil && rec.Attempt.Epoch >= p.Epoch:
+	case rec.Attempt != nil:
+		d.hurry(d.name)
+	case p.Epoch <= rec.Highest:
+		decline(fmt.Sprintf("site %s has already seen epoch %d", d.site(), rec.Highest))
+	case !rec.KeptBy(d.cfg.Self) || w == nil:
+		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
+	case w.Copying():
+	default:
+		attempt := ledger.Attempt{
+			Epoch: p.Epoch, From: from, To: d.cfg.Self.Node, Replicas: d.inStep(),
+			Floor: store.Position{Term: w.Term()}, Stopped: p.Stopped, History: p.History,
+		}
+		d.proposing = true
+		d.Propose(ledger.Accept{Name: d.name, ID: p.DesktopID, Attempt: attempt}, func(err error) {
+			if d.proposing = false; err != nil && d.arrival == nil {
+				decline(err)
+			}
+			d.reconcile()
+		})
+	}
+}
+
+// Verified hands over the image of an attempt. If its checksums match the source's, READY follows (M4).
+// After an error the attempt is declined, and the image stays the caller's.
+func (a *Agent) Verified(name string, epoch cluster.Epoch, image *Image) error {
+	d := a.desktops[name]
+	if d == nil || d.destination(epoch) == nil {
+		return fmt.Errorf("attempt %d is not open at %s", epoch, a.cfg.Self.Node)
+	}
+	defer d.reconcile()
+	source, here := image.Report.Source, image.Report.Destination
+	var err error
+	switch {
+	case source.Memory != here.Memory:
+		err = fmt.Errorf("%w: the memory's is %s at the source but %s at %s", ErrChecksum, source.Memory.Short(), here.Memory.Short(), a.cfg.Self.Node)
+	case source.Disk != here.Disk:
+		err = fmt.Errorf("%w: the disk's is %s at the source but %s at %s", ErrChecksum, source.Disk.Short(), here.Disk.Short(), a.cfg.Self.Node)
+	case (image.Machine == nil) != d.record.Attempt.Stopped || image.Machine != nil && image.Machine.Exited():
+		err = fmt.Errorf("%s has no process for the desktop", a.cfg.Self.Node)
+	case !d.destination(epoch).Verified(a.now(), source.Disk):
+		return fmt.Errorf("attempt %d is over at %s", epoch, a.cfg.Self.Node)
+	}
+	if err != nil {
+		d.log.Error("declined an attempt", "epoch", epoch, "error", err)
+		d.destination(epoch).Decline(err.Error())
+		return err
+	}
+	if d.arrival.image, d.arrival.verified = image, a.now(); image.Machine != nil {
+		d.bind(image.Machine, epoch)
+	}
+	return nil
+}
+
+func (d *desktop) destination(epoch cluster.Epoch) *handoff.Destination {
+	if v := d.arrival; v != nil && v.epoch == epoch && !d.record.Attempt.Revoked {
+		destination, _ := v.party.(*handoff.Destination)
+		return destination
+	}
+	return nil
+}
+
+// arrived reports whether ownership has passed to this node in an attempt that its ledger has yet to close.
+func (d *desktop) arrived() bool {
+	v, a := d.arrival, d.record.Attempt
+	return v != nil && v.ran && a != nil && a.Epoch == v.epoch && !a.Revoked
+}
+
+// sealed reports whether the standby is the image of an attempt, or may be that of an earlier daemon's.
+func (d *desktop) sealed() bool {
+	return d.arrival != nil && (d.arrival.image != nil || d.record.Attempt.Index < d.joined)
+}
+
+func (d *desktop) syncArrival() {
+	a, self := d.record.Attempt, d.cfg.Self
+	if v := d.arrival; v != nil && d.record.Closed(v.epoch) {
+		d.arrival = nil
+		v.settle()
+	}
+	if !a.Inbound() || !slices.Contains(ledger.NodesOf(a.Replicas), self.Node) {
+		return
+	}
+	if d.arrival == nil {
+		d.arrival = &arrival{d: d, epoch: a.Epoch}
+		// A process that an earlier daemon resumed shows that ownership passed to it.
+		if m := d.machine; m != nil && m.Epoch() == a.Epoch && !m.Paused() {
+			d.arrival.ran = true
+			d.Propose(ledger.Close{Name: d.name, Epoch: a.Epoch, Moved: true}, nil)
+		}
+	}
+	v := d.arrival
+	if listed := slices.Contains(a.Replicas, self); listed != v.listed || d.replica == nil || !d.replica.Usable() {
+		v.listed, v.party = listed, nil
+	}
+	if v.party == nil && d.replica != nil && d.replica.Usable() {
+		v.party = v.join(a)
+	}
+	if destination, ok := v.party.(*handoff.Destination); ok && v.image != nil && !v.ran && d.machine == nil && !a.Stopped {
+		destination.Decline(fmt.Sprintf("%s lost the desktop's process", self.Node))
+	}
+	if v.party != nil {
+		d.wake(v.party.Tick(d.now()))
+	}
+}
+
+func (v *arrival) join(a *ledger.Attempt) party {
+	d := v.d
+	id, source, host := handoff.ID{Desktop: d.name, Epoch: a.Epoch}, a.From.Node, a.Replicas[0]
+	opened := d.replica.Stamp().Opened == a.Epoch
+	switch {
+	case !v.listed:
+		return handoff.NewUnlisted(v, id, host, opened)
+	case a.Index < d.joined:
+		return handoff.NewWitness(v, id, source, host, opened)
+	case host == d.cfg.Self:
+		return handoff.NewDestination(v, id, source, a.Replicas)
+	}
+	return handoff.NewPeer(v, id, source, host)
+}
+
+// settle follows the verdict (S2). After MOVED the process is resumed, if it has not been, as any owner's is.
+func (v *arrival) settle() {
+	d, image := v.d, v.image
+	if image == nil {
+		return
+	}
+	moved := v.ran || d.record.Presence == ledger.Resident && d.record.Epoch == v.epoch
+	switch {
+	case moved && !v.ran:
+		v.report(d.now().Sub(v.verified))
+	case !moved && d.machine != nil && d.machine == image.Machine:
+		d.machine.Lease(0)
+		d.machine.SetEpoch(0)
+		d.machine = nil
+	}
+	image.Settled(moved)
+}
+
+// report closes the attempt as MOVED, with the move's figures.
+func (v *arrival) report(freeze time.Duration) {
+	d, report := v.d, v.image.Report
+	d.log.Info("arrived", "epoch", v.epoch, "freeze", freeze)
+	report.Freeze = freeze
+	d.Propose(ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true, Report: &report}, nil)
+	d.stalled(freeze, inDoubt)
+}
+
+// The methods below make an arrival a handoff.DestinationPort.
+
+func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, msg) }
+func (v *arrival) LeaseEnd() clock.Time          { return v.d.lease }
+
+// Holds first syncs, even with nothing to write. A disk that has stalled then holds
+// back READY, which costs an attempt, rather than OPEN, which would cost the promise.
+func (v *arrival) Holds(root page.Hash) bool {
+	if r := v.d.replica; v.touching != r {
+		v.touching, v.touched = r, false
+		r.Touch(func() { v.touched = v.touching == r })
+	}
+	return v.touched && v.d.replica.Holds(root)
+}
+
+func (v *arrival) LogOpen() {
+	party := v.party
+	v.d.replica.LogOpen(v.epoch, func() {
+		if v.d.arrival == v && v.party == party {
+			party.Logged(v.d.now())
+		}
+	})
+}
+
+func (v *arrival) Run(freeze time.Duration) {
+	v.ran = true
+	v.d.reconcile()
+	v.report(freeze)
+}

@@ -1,0 +1,112 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	// leaseMargin allows for clocks whose rates differ by 5% (L2).
+	leaseMargin = consensus.Lease / 20
+
+	retryBoot = time.Second
+)
+
+// boot is the part of a desktop that starts its epochs.
+type boot struct {
+	opened store.Term    // the last term whose first record was acknowledged
+	booted cluster.Epoch // the last epoch that this daemon has booted
+	bootAt clock.Time    // not before
+	waited cluster.Epoch // the Overlap that bootAt allows for
+
+	// blank is a process with no epoch and no lease. It is made while a revoked
+	// lease runs out, which is when a dead node's hundreds of desktops all need one.
+	blank    guest.Control
+	blankFor cluster.Epoch
+	creating bool
+	createAt clock.Time // not before
+	trouble  error      // why the last could not be made
+}
+
+// syncBoot starts an epoch that has not begun, and replaces one that has lost its process (D3).
+func (d *desktop) syncBoot() {
+	rec := d.record
+	if rec.Overlap != 0 && d.waited != rec.Overlap { // L2
+		d.waited, d.bootAt = rec.Overlap, d.now().Add(consensus.Lease+leaseMargin)
+	}
+	if m := d.blank; m != nil && (m.Exited() || !d.mayHold(d.blankFor)) {
+		d.blank = nil
+		m.Kill()
+	}
+	if d.timeStall(); !rec.HostedBy(d.cfg.Self) || rec.Attempt != nil || d.resigning() {
+		return
+	}
+	d.reportRot()
+	w := d.writer()
+	writable := w != nil && w.Term() == d.opened
+	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
+	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.joined
+	switch {
+	case needsProcess && mayHaveRun:
+		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
+	case rec.Started || d.creating:
+	case needsProcess && d.blank == nil:
+		d.create()
+	case !writable:
+	case rec.Crowded:
+		d.yield()
+	case d.now() < d.bootAt && d.machine == nil:
+		d.alarm.By(d.bootAt)
+	case needsProcess:
+		d.log.Info("booting", "epoch", rec.Epoch)
+		d.bind(d.blank, rec.Epoch)
+		d.booted, d.blank, d.again = rec.Epoch, nil, true
+	default:
+		d.propose(ledger.Start{Name: d.name, Epoch: rec.Epoch, Floor: store.Position{Term: d.opened}})
+	}
+}
+
+func (d *desktop) create() {
+	if d.now() < d.createAt {
+		d.alarm.By(d.createAt)
+		return
+	}
+	epoch := d.record.Epoch
+	d.creating = true
+	d.cfg.Boot(d.record, func(m guest.Control, err error) {
+		d.creating, d.trouble, d.createAt = false, err, d.now().Add(retryBoot)
+		switch {
+		case err != nil:
+			d.log.Error("cannot boot the desktop", "error", err)
+		case d.desktops[d.name] != d:
+			m.Kill()
+		default:
+			d.blank, d.blankFor = m, epoch
+		}
+		d.reconcile()
+	})
+}
+
+// yield gives a desktop for which this node had no memory to a replica that has both that and the whole disk (D6).
+func (d *desktop) yield() {
+	rec := d.record
+	nodes := ledger.NodesOf(slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(rec.Replicas, m) }))
+	if len(nodes) < 2 {
+		return // the next failover would have no quorum
+	}
+	if rec.Heir == "" && rec.Joining == "" {
+		nodes = append(nodes, slices.DeleteFunc(slices.Clone(d.cfg.Roster.Nodes(d.site())), func(n cluster.Node) bool {
+			return d.ledger.Nodes[n].Health != ledger.Up || slices.Contains(rec.Copies(), n)
+		})...)
+	}
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.ledger.Free(n) >= rec.Spec.MemoryBytes }); i >= 0 {
+		d.propose(ledger.Yield{Name: d.name, Epoch: rec.Epoch, To: nodes[i]})
+	}
+}

@@ -1,0 +1,196 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// ErrStayed wraps the reason for which an attempt left the desktop where it was.
+var ErrStayed = errors.New("the attempt was abandoned")
+
+// DepartureEvents tell the sender of a desktop's state how its attempt goes. Each is called at most once.
+type DepartureEvents struct {
+	// Prepared says that Pause may be called, for about a second.
+	Prepared func(epoch cluster.Epoch, replicas []cluster.Member)
+
+	// Released says that the destination needs no more of the desktop's state.
+	Released func()
+
+	// Abandoned says the same when the desktop has resumed here, ahead of Ended.
+	Abandoned func()
+
+	// Ended says that the ledger has closed the attempt, or never opened it. The error is nil if the desktop moved.
+	Ended func(error)
+}
+
+// A Departure is an attempt as its source's host drives it.
+type Departure struct {
+	d      *desktop
+	events DepartureEvents
+	epoch  cluster.Epoch
+	source *handoff.Source // once the ledger has opened the attempt
+
+	frozen   bool
+	pausedAt clock.Time
+	blocked  bool
+	drained  func(*hashtree.Tree, error)
+	reason   string // for which it was abandoned
+}
+
+// Depart opens an attempt for the desktop's pending move, to a node that holds nearly all its state (M1).
+func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEvents) (*Departure, error) {
+	d := a.desktops[name]
+	if d == nil || !d.record.HostedBy(a.cfg.Self) || d.writer() == nil || d.machine == nil && !d.record.Stopped {
+		return nil, fmt.Errorf("desktop %s is not running on %s", name, a.cfg.Self.Node)
+	}
+	if d.departure != nil || d.record.Attempt != nil {
+		return nil, fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy)
+	}
+	open := ledger.Open{Name: name, Epoch: d.record.Epoch, MoveID: moveID, To: to}
+	if to.Site() == a.site() { // X1
+		open.Replicas = slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(d.record.Replicas, m) })
+		i := slices.Index(open.Replicas, a.ledger.Member(to))
+		if i < 0 {
+			return nil, fmt.Errorf("%s does not hold the disk yet", to)
+		}
+		open.Replicas[0], open.Replicas[i] = open.Replicas[i], open.Replicas[0]
+	}
+	d.noteLapse() // the history leaves as it is when the attempt opens
+	p := &Departure{d: d, events: events}
+	d.departure = p
+	a.Propose(open, func(err error) {
+		if d.departure == p && p.source == nil {
+			p.end(fmt.Errorf("%w: %w", ErrStayed, cmp.Or(err, ledger.ErrStale)))
+			d.reconcile()
+		}
+	})
+	return p, nil
+}
+
+// inStep returns this node and then the live replicas that its writer keeps up to date.
+func (d *desktop) inStep() []cluster.Member {
+	members := []cluster.Member{d.cfg.Self}
+	for _, m := range d.writer().InStep() {
+		if d.ledger.Live(m) && slices.Contains(ledger.NodesOf(d.record.Replicas), m.Node) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// Pause freezes the desktop and starts the deadline (M3). It reports whether it did.
+func (p *Departure) Pause() bool {
+	defer p.d.reconcile()
+	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.now())
+}
+
+// Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.
+func (p *Departure) Drain(done func(*hashtree.Tree, error)) {
+	p.blocked, p.drained = true, done
+	p.syncDrain()
+}
+
+func (p *Departure) syncDrain() {
+	done, d := p.drained, p.d
+	switch w := d.writer(); {
+	case done == nil:
+	case !p.frozen || w == nil:
+		p.drained = nil
+		done(nil, ErrStayed)
+	case w.Drained() && d.replica.Idle():
+		p.drained = nil
+		done(d.replica.Tree(), nil)
+	}
+}
+
+// Abandon gives the attempt up, unless ownership may already have passed.
+func (p *Departure) Abandon(reason string) {
+	if p.source == nil {
+		p.reason = reason
+	} else if p.d.departure == p {
+		p.source.Abandon(reason)
+	}
+	p.d.reconcile()
+}
+
+func (p *Departure) end(err error) {
+	p.d.departure, p.frozen = nil, false
+	p.syncDrain()
+	p.events.Ended(err)
+}
+
+func (d *desktop) syncDeparture() {
+	p, rec := d.departure, d.record
+	if p == nil {
+		return
+	}
+	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.cfg.Self {
+		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History}
+		p.epoch, p.source = a.Epoch, handoff.NewSource(d.now(), sourcePort{p}, a.To, prepare)
+		if p.reason != "" {
+			p.source.Abandon(p.reason)
+		}
+	}
+	switch {
+	case p.source == nil:
+	case !rec.Closed(p.epoch):
+		if rec.Revoked || d.machine == nil && !rec.Stopped {
+			p.source.Abandon("the desktop stopped running at the source")
+		}
+		p.syncDrain()
+		d.wake(p.source.Tick(d.now()))
+	case rec.Epoch == p.epoch || p.frozen && rec.Presence != ledger.Resident: // S4, perhaps with news of a later epoch
+		d.log.Info("moved away", "epoch", p.epoch, "site", rec.Site)
+		d.retire()
+		p.end(nil)
+	default:
+		if p.frozen && rec.HostedBy(d.cfg.Self) {
+			d.stalled(d.now().Sub(p.pausedAt), inDoubt)
+		}
+		if p.reason == "" {
+			p.reason = "the destination's ledger settled that the desktop had not moved"
+		}
+		p.end(fmt.Errorf("%w: %s", ErrStayed, p.reason))
+	}
+}
+
+const inDoubt = "a cutover was in doubt until the ledgers settled it"
+
+func (d *desktop) wake(at clock.Time) {
+	if at != handoff.Never {
+		d.alarm.By(at)
+	}
+}
+
+type sourcePort struct{ p *Departure }
+
+func (s sourcePort) Send(to cluster.Node, msg any) { s.p.d.Send(to, msg) }
+func (s sourcePort) Released()                     { s.p.events.Released() }
+
+func (s sourcePort) Prepared(replicas []cluster.Member) { s.p.events.Prepared(s.p.epoch, replicas) }
+
+func (s sourcePort) Pause() {
+	p := s.p
+	if p.frozen, p.pausedAt = true, p.d.now(); p.d.machine != nil {
+		p.d.machine.Pause()
+	}
+}
+
+func (s sourcePort) Stay(reason string, highest cluster.Epoch) {
+	p, d := s.p, s.p.d
+	d.log.Info("abandoned an attempt", "epoch", p.epoch, "paused", p.frozen, "reason", reason)
+	if p.frozen {
+		d.stalled(d.now().Sub(p.pausedAt), inDoubt)
+	}
+	p.frozen, p.reason, d.again = false, reason, true
+	d.Propose(ledger.Close{Name: d.name, Epoch: p.epoch, Highest: highest}, nil)
+	p.events.Abandoned()
+}

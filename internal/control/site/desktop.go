@@ -1,0 +1,308 @@
+package site
+
+import (
+	"cmp"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	retryProposal = 200 * time.Millisecond
+	retryRemoval  = time.Second
+)
+
+// A desktop is this node's part in one desktop.
+type desktop struct {
+	*Agent
+	name   string
+	log    *slog.Logger
+	alarm  *loop.Alarm
+	record *ledger.Desktop // as of the last reconcile
+
+	replica   *replica.Replica
+	replicaID string // the Spec.ID that it belongs to
+	unlisted  bool   // the ledger has been told that it is damaged
+
+	host
+	boot
+	stall
+	disk      diskQueue
+	departure *Departure
+	arrival   *arrival
+
+	enlisted    bool // among the agent's lessees
+	proposing   bool // a command of propose is in flight, or has just been refused
+	reconciling bool
+	again       bool
+}
+
+func (a *Agent) desktop(name string) *desktop {
+	d := a.desktops[name]
+	if d == nil {
+		d = &desktop{Agent: a, name: name, log: a.cfg.Log.With("desktop", name), record: a.ledger.Desktop(name)}
+		d.alarm = loop.NewAlarm(a.cfg.Loop, d.reconcile)
+		a.desktops[name] = d
+	}
+	return d
+}
+
+// reconcile brings the node into line with the ledger, and does whatever is due.
+// It may be called at any time, also by what it calls.
+func (d *desktop) reconcile() {
+	if d.again = true; d.reconciling || d.joined == 0 || d.desktops[d.name] != d {
+		return
+	}
+	for d.reconciling = true; d.again; {
+		d.again, d.record = false, d.ledger.Desktop(d.name)
+		d.syncDeparture()
+		d.syncArrival()
+		d.syncMachine()
+		d.syncReplica()
+		d.syncWriter()
+		d.syncBoot()
+		d.syncDisk()
+	}
+	d.reconciling = false
+	d.enlist()
+	if r := d.replica; r != nil && r.Err() != nil && !r.Damaged() {
+		d.failing[d.name] = r.Err()
+	} else {
+		delete(d.failing, d.name)
+	}
+	if d.replica == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
+		delete(d.desktops, d.name)
+	}
+}
+
+// propose submits c unless an earlier one is in flight. The caller asks again for as long as it sees the need.
+func (d *desktop) propose(c ledger.Command) { d.proposeThen(c, func() {}) }
+
+// proposeThen is propose, and calls applied if c is known to have been.
+func (d *desktop) proposeThen(c ledger.Command, applied func()) {
+	if d.proposing {
+		return
+	}
+	d.proposing = true
+	d.Propose(c, func(err error) {
+		var wait time.Duration
+		if err != nil {
+			wait = retryProposal
+		} else {
+			applied()
+		}
+		d.cfg.Loop.After(wait, func() {
+			d.proposing = false
+			d.reconcile()
+		})
+	})
+}
+
+// Dir returns the folder of all that this node stores for a desktop. It is removed with the replica.
+func (a *Agent) Dir(name, id string) string { return path.Join(a.desktopsDir(), Folder(name, id)) }
+
+// Folder names a folder for one desktop's data.
+func Folder(name, id string) string { return name + "." + id }
+
+// SplitFolder undoes Folder.
+func SplitFolder(folder string) (name, id string) {
+	dot := max(strings.LastIndexByte(folder, '.'), 0)
+	return folder[:dot], strings.TrimPrefix(folder[dot:], ".")
+}
+
+func (d *desktop) syncReplica() {
+	rec := d.record
+	wanted := slices.Contains(rec.Copies(), d.cfg.Self.Node)
+	switch {
+	case d.replica == nil:
+		if wanted && !d.removing[d.Dir(d.name, rec.Spec.ID)] {
+			d.openReplica()
+		}
+	case d.replica.Damaged() && wanted && !d.unlisted: // even if it is not listed, since a listing may be on its way
+		r := d.replica
+		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
+	case d.replica.Damaged() || (!wanted || d.replicaID != rec.Spec.ID) && d.retiring == nil:
+		r, dir := d.replica, d.Dir(d.name, d.replicaID)
+		d.replica, d.unlisted, d.removing[dir] = nil, false, true
+		d.again = true
+		r.Close(func() { d.remove(d.name, dir) })
+	}
+}
+
+func (d *desktop) openReplica() {
+	d.replicaID = d.record.Spec.ID
+	d.replica = replica.Open(replica.Config{
+		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
+		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Changed: d.reconcile, Frozen: d.sealedOff,
+		MayWrite: func(m cluster.Member, term store.Term) bool {
+			return d.record.Spec.ID == d.replicaID && d.record.MayWrite(m, term)
+		},
+		Forfeited: func(rot store.RotError) bool { return d.record.Forfeited && d.record.Rot == rot },
+		Others: func() []cluster.Node {
+			return slices.DeleteFunc(d.record.Copies(), func(n cluster.Node) bool { return n == d.cfg.Self.Node })
+		},
+	})
+}
+
+// sealedOff reports whether the replica must stay as it was at the pause, for a process that has yet to end.
+func (d *desktop) sealedOff() bool { return d.retiring != nil && d.record.Presence != ledger.Resident }
+
+// remove deletes a desktop's folder, however long that takes. The replica in it is closed, and no other opens there meanwhile.
+func (a *Agent) remove(name, dir string) {
+	var err error
+	a.removing[dir] = true
+	a.cfg.Loop.Go(func() { err = a.removeFolder(dir) }, func() {
+		if err != nil {
+			a.cfg.Log.Error("cannot remove a replica", "desktop", name, "error", err)
+			a.cfg.Loop.After(retryRemoval, func() { a.remove(name, dir) })
+			return
+		}
+		delete(a.removing, dir)
+		a.desktop(name).reconcile()
+	})
+}
+
+// removeFolder blocks.
+func (a *Agent) removeFolder(dir string) error {
+	if err := store.Remove(a.cfg.FS, path.Join(dir, "disk")); err != nil {
+		return err
+	}
+	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(a.desktopsDir()))
+}
+
+// sweep removes the folders that the ledger gave up while this node was away.
+// One that the ledger has never heard of is left for an operator.
+func (a *Agent) sweep() {
+	var folders []string
+	a.cfg.Loop.Go(func() { folders, _ = a.cfg.FS.List(a.desktopsDir()) }, func() {
+		for _, folder := range folders {
+			name, id := SplitFolder(folder)
+			switch rec, d := a.ledger.Desktop(name), a.desktops[name]; {
+			case rec.Presence == ledger.Unknown:
+				a.cfg.Log.Warn("the ledger knows nothing of a folder, which is left alone", "folder", path.Join(a.desktopsDir(), folder))
+			case !a.removing[a.Dir(name, id)] && (d == nil || d.replica == nil || d.replicaID != id):
+				a.remove(name, a.Dir(name, id))
+			}
+		}
+	})
+}
+
+// role returns the term in which this node should be the disk's writer, if it should.
+func (d *desktop) role() (term store.Term, standby, ok bool) {
+	switch rec := d.record; {
+	case d.arrived():
+		term = rec.Attempt.Term()
+	case rec.HostedBy(d.cfg.Self):
+		term = rec.Term
+	case rec.KeptBy(d.cfg.Self) && !d.sealedOff():
+		term, standby = rec.Term, true
+	default:
+		return term, false, false
+	}
+	// A daemon never goes on in its predecessor's term: peers may hold writes of it that this disk lacks.
+	term.Index = max(term.Index, d.joined)
+	return term, standby, true
+}
+
+// writer returns the replica's writer if it is of the term that this node should write in.
+func (d *desktop) writer() *replica.Writer {
+	if term, _, ok := d.role(); ok && d.replica != nil && d.replica.Writer() != nil && d.replica.Writer().Term() == term {
+		return d.replica.Writer()
+	}
+	return nil
+}
+
+func (d *desktop) syncWriter() {
+	if d.replica == nil {
+		return
+	}
+	term, standby, ok := d.role()
+	if d.writer() == nil {
+		d.replica.Resign()
+		if !ok || !d.replica.Usable() || d.replicaID != d.record.Spec.ID {
+			return
+		}
+		if d.record.HostedBy(d.cfg.Self) && d.replica.Stamp().Position.Compare(d.record.Floor) < 0 {
+			d.log.Error("this node's copy of the disk has lost acknowledged writes")
+			d.propose(ledger.Unlist{Name: d.name})
+			return
+		}
+		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.list}, func(err error) {
+			if err == nil {
+				d.opened = term
+				d.reconcile()
+			}
+		})
+	}
+	if w := d.writer(); w != nil {
+		w.SetPeers(d.peers())
+	}
+}
+
+func (d *desktop) peers() []replica.Peer {
+	rec := d.record
+	nodes, listed := rec.Copies(), rec.Replicas
+	if d.arrived() && rec.Presence != ledger.Resident {
+		nodes, listed = ledger.NodesOf(rec.Attempt.Replicas), rec.Attempt.Replicas
+	}
+	// A node that has been given up is not probed for each of its copies, unless no other could acknowledge a write.
+	served := slices.ContainsFunc(listed, func(m cluster.Member) bool {
+		return m != d.cfg.Self && d.ledger.Live(m) && !slices.Contains(rec.Shunned, m.Node)
+	})
+	var peers []replica.Peer
+	for _, node := range nodes {
+		n := d.ledger.Nodes[node]
+		if node == d.cfg.Self.Node || n.Health == ledger.Lost || n.Health == ledger.Gone && served || n.Health != ledger.Up && rec.KeptBy(d.cfg.Self) && !d.arrived() {
+			continue
+		}
+		p := replica.Peer{Member: d.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Replaces: node}
+		if p.Listed = slices.Contains(listed, p.Member); node == rec.Joining {
+			p.Replaces = rec.Leaving
+		}
+		peers = append(peers, p)
+	}
+	return peers
+}
+
+func (d *desktop) list(p replica.Peer, done func()) {
+	if d.record.Attempt != nil {
+		d.cfg.Loop.After(0, done)
+		return
+	}
+	c := ledger.List{Name: d.name, Term: d.record.Term, Unlistings: p.Unlistings, Member: p.Member, Replaces: p.Replaces}
+	d.Propose(c, func(error) { done() })
+}
+
+// attempted takes a message for one of this node's parties to an attempt.
+func (a *Agent) attempted(from cluster.Member, msg handoff.Message) {
+	id := msg.Attempt()
+	if _, ok := msg.(handoff.Release); ok && from.Node.Site() != a.site() {
+		// Peers cast no vote in a closed attempt, so a source that still waits for one gets the verdict instead.
+		if _, settled := a.ledger.Desktop(id.Desktop).Verdict(id.Epoch); settled {
+			a.inquired(from.Node, handoff.Inquiry{ID: id})
+		}
+	}
+	d := a.desktops[id.Desktop]
+	if d == nil {
+		return
+	}
+	if p := d.departure; p != nil && p.source != nil && p.epoch == id.Epoch {
+		p.source.Receive(a.now(), from, msg)
+	}
+	if v := d.arrival; v != nil && v.epoch == id.Epoch && v.party != nil {
+		v.party.Receive(a.now(), from, msg)
+	} else if prepare, ok := msg.(handoff.Prepare); ok && from.Node.Site() != a.site() {
+		d.accept(from, prepare)
+	}
+	d.reconcile()
+}

@@ -1,0 +1,77 @@
+package site
+
+import (
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// The directory's messages. Any node answers for its site.
+type (
+	// Claim asks a name's registrar for it.
+	Claim struct{ Name, ID string }
+
+	// Taken refuses it.
+	Taken struct{ Claim }
+
+	// Notice tells a site where a desktop is, or that it has been deleted.
+	// One that places the desktop at that very site grants its claim.
+	Notice struct{ ledger.Sighting }
+
+	// Noticed confirms it.
+	Noticed struct{ ledger.Sighting }
+)
+
+func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
+	switch msg := msg.(type) {
+	case Claim:
+		a.claimed(from, msg)
+	case Taken:
+		if claim, ok := a.ledger.Claims[msg.Name]; ok && claim.ID == msg.ID && a.errands[msg.Name] != nil {
+			a.errands[msg.Name].propose(ledger.Grant{Name: msg.Name, ID: msg.ID})
+		}
+	case Notice:
+		a.noticed(from, msg)
+	case Noticed:
+		if a.errands[msg.Name] != nil {
+			a.Propose(ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
+		}
+	case Locate:
+		a.sought(msg)
+	case Located:
+		if s := a.searches[msg.Search]; s != nil {
+			s.answered(msg)
+		}
+	case Muster:
+		a.muster.asked(from, msg)
+	case Mustered:
+		a.muster.answered(from.Site(), msg)
+	}
+}
+
+// noticed confirms a notice once the ledger has acted on it.
+func (a *Agent) noticed(from cluster.Node, n Notice) {
+	confirm := func(error) {
+		if a.ledger.Knows(n.Name, n.Epoch) {
+			a.Send(from, Noticed(n))
+		}
+	}
+	switch {
+	case a.ledger.Knows(n.Name, n.Epoch):
+		confirm(nil)
+	case n.Site == a.site() && !n.Deleted:
+		a.Propose(ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site()}, confirm)
+	default:
+		a.Propose(ledger.Learn(n), confirm)
+	}
+}
+
+func (a *Agent) claimed(from cluster.Node, c Claim) {
+	if !a.ledger.Grants(c.Name) {
+		return
+	}
+	a.Propose(ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
+		if rec := a.ledger.Desktop(c.Name); err == nil && (rec.Spec.ID != c.ID || rec.Site != from.Site() || rec.Presence == ledger.Deleted) {
+			a.Send(from, Taken{c})
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	errandRepeat = 100 * time.Millisecond
+	errandAtMost = 2 * time.Second // between repeats to a site that stays silent
+)
+
+// An errand is the work that a record asks of its site as a whole: settling an attempt,
+// a failover, and telling other sites. Every node tracks it, and the leader does it.
+type errand struct {
+	*Agent
+	name  string
+	alarm *loop.Alarm
+	turn  int // chooses the node that a message to a site goes to
+
+	since     clock.Time // when the record last changed
+	record    *ledger.Desktop
+	proposing bool
+
+	settlement settlement
+	failover   failover
+}
+
+func (a *Agent) runErrand(name string) {
+	rec, e := a.ledger.Desktop(name), a.errands[name]
+	if _, claimed := a.ledger.Claims[name]; !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell) == 0 {
+		delete(a.errands, name)
+		return
+	}
+	if e == nil {
+		e = &errand{Agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
+		e.alarm = loop.NewAlarm(a.cfg.Loop, func() {
+			if a.errands[name] == e {
+				a.runErrand(name)
+			}
+		})
+		a.errands[name] = e
+	}
+	if e.record == nil || rec.Highest != e.record.Highest {
+		e.since = a.now()
+	}
+	e.record = rec
+	e.run()
+}
+
+func (e *errand) run() {
+	_, leading := e.member.Leading()
+	e.turn++
+	e.settle(leading)
+	if !leading {
+		return
+	}
+	rec := e.record
+	if rec.Recovering() {
+		e.poll()
+	}
+	for _, owed := range rec.Owed {
+		e.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
+	}
+	for _, site := range rec.Tell {
+		e.sendSite(site, e.turn, Notice{rec.Sighting()})
+	}
+	if claim, ok := e.ledger.Claims[e.name]; ok {
+		e.sendSite(e.ledger.Registrar(e.name), e.turn, Claim{Name: e.name, ID: claim.ID})
+	}
+	e.alarm.In(backOff(e.now().Sub(e.since)))
+}
+
+// backOff returns the time until the next repeat of a message that has been unanswered for so long.
+func backOff(waited time.Duration) time.Duration {
+	return min(max(waited/8, errandRepeat), errandAtMost)
+}
+
+// propose submits c unless an earlier one is in flight.
+func (e *errand) propose(c ledger.Command) {
+	if !e.proposing {
+		e.proposing = true
+		e.Propose(c, func(error) { e.proposing = false })
+	}
+}
+
+// withLost adds the replicas that an operator has declared lost to those that have answered, as empty disks (X5).
+func (e *errand) withLost(answered, replicas []cluster.Member) []cluster.Member {
+	for _, r := range replicas {
+		if e.ledger.LockedOut(r.Node) {
+			answered = append(slices.Clip(answered), cluster.Member{Node: r.Node})
+		}
+	}
+	return answered
+}

@@ -1,0 +1,99 @@
+package site
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// Read asks a replica for its position, once the failover of Epoch has fenced it (D3).
+type Read struct {
+	Desktop    string
+	Epoch      cluster.Epoch
+	Unlistings uint64
+}
+
+// Reading answers it.
+type Reading struct {
+	Read
+	Position store.Position
+}
+
+// A failover is the leader's reading of a desktop's replicas in one epoch.
+type failover struct {
+	read      Read
+	began     clock.Time
+	positions map[cluster.Member]store.Position
+}
+
+func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unlistings} }
+
+func (a *Agent) read(from cluster.Node, r Read) {
+	d := a.desktops[r.Desktop]
+	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.replica != nil && d.replica.Idle() && d.replicaID == d.record.Spec.ID {
+		a.Send(from, Reading{r, d.replica.Stamp().Position})
+	}
+}
+
+func (e *errand) poll() {
+	f := &e.failover
+	if f.read != readOf(e.record) {
+		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}}
+	}
+	for _, r := range e.record.Replicas {
+		m := e.ledger.Member(r.Node)
+		if _, answered := f.positions[m]; !answered && e.ledger.Live(m) {
+			e.Send(r.Node, f.read)
+		}
+	}
+	e.assign()
+	e.alarm.In(errandRepeat)
+}
+
+func (a *Agent) readingCame(from cluster.Member, r Reading) {
+	if e := a.errands[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
+		e.failover.positions[from] = r.Position
+		e.assign()
+	}
+}
+
+// assign gives the desktop to the replica with the newest disk of a quorum, so that no log has to be fetched.
+// Among equals that is its heir.
+func (e *errand) assign() {
+	rec, f := e.record, &e.failover
+	var answered []cluster.Member
+	awaited := false
+	for _, r := range rec.Replicas {
+		m := e.ledger.Member(r.Node)
+		if _, ok := f.positions[m]; e.ledger.Live(m) && ok {
+			answered = append(answered, m)
+		} else if e.ledger.Live(m) {
+			awaited = true
+		}
+	}
+	if len(answered) == 0 || awaited && e.now().Sub(f.began) < 3*errandRepeat {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return slices.Contains(rec.Shunned, m.Node) })
+	if len(others) > 0 && handoff.Quorum(rec.Replicas, others) {
+		answered = others
+	}
+	room := func(m cluster.Member) int64 {
+		if m.Node == rec.Heir {
+			return math.MaxInt64
+		}
+		return e.ledger.Free(m.Node)
+	}
+	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
+		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
+	})
+	if rec.Salvage || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
+		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings})
+	}
+}

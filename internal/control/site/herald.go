@@ -1,0 +1,56 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	heraldRepeat   = time.Second
+	maxRevocations = 128 // in one message
+)
+
+// The messages by which revocations reach a site that was cut off when they were made. Any node answers for its site.
+type (
+	// Revoked tells a site of revocations. It can only take rights away.
+	Revoked struct{ Revocations []ledger.Revocation }
+
+	// RevokedHeard says that they are in its ledger.
+	RevokedHeard struct{ Revocations []ledger.Revocation }
+)
+
+// herald repeats the revocations that the site owes to others. Every node keeps the alarm, and the leader sends.
+func (a *Agent) herald() {
+	owed := a.ledger.Revoked.Owed
+	if len(owed) == 0 || a.joined == 0 {
+		return
+	}
+	if _, leading := a.member.Leading(); leading {
+		for _, site := range slices.Sorted(maps.Keys(owed)) {
+			some := owed[site][:min(len(owed[site]), maxRevocations)]
+			a.sendSite(site, a.cfg.Rand.IntN(1<<16), Revoked{slices.Clone(some)})
+		}
+	}
+	a.heraldAlarm.In(heraldRepeat)
+}
+
+func (a *Agent) revoked(from cluster.Node, msg Revoked) {
+	if len(msg.Revocations) > maxRevocations || !a.Current() {
+		return
+	}
+	a.Propose(ledger.Revoke{Revocations: msg.Revocations}, func(err error) {
+		if err == nil {
+			a.Send(from, RevokedHeard(msg))
+		}
+	})
+}
+
+func (a *Agent) revokedHeard(from cluster.Node, msg RevokedHeard) {
+	if len(msg.Revocations) <= maxRevocations && len(a.ledger.Revoked.Owed[from.Site()]) > 0 {
+		a.Propose(ledger.Delivered{Site: from.Site(), Revocations: msg.Revocations}, nil)
+	}
+}

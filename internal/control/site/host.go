@@ -1,0 +1,198 @@
+package site
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+const retireWithin = 2 * time.Minute
+
+// host is the part of a desktop that owns its process.
+type host struct {
+	machine  guest.Control // bound to an epoch that this node owns or may come to own
+	retiring guest.Control // its desktop has moved away
+	retireBy clock.Time
+	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
+}
+
+// adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
+func (a *Agent) adopt() {
+	for _, m := range a.cfg.Adopted {
+		if d := a.desktop(m.Config().Desktop); d.mayHold(m.Epoch()) && d.machine == nil {
+			if d.machine = m; m.Paused() {
+				d.pausedBy = m.LeaseEnd().Add(-consensus.Lease)
+			}
+		} else {
+			m.Kill()
+		}
+	}
+	a.cfg.Adopted = nil
+}
+
+// mayHold reports whether this node may lease a process that is bound to the epoch.
+func (d *desktop) mayHold(epoch cluster.Epoch) bool {
+	rec, self := d.record, d.cfg.Self
+	if a := rec.Attempt; a.Inbound() && a.Replicas[0] == self {
+		return a.Epoch == epoch && !a.Revoked
+	}
+	return rec.HostedBy(self) && rec.Epoch == epoch && !rec.Stopped && !rec.Crowded
+}
+
+// owned returns the epoch in which this node owns the desktop, or zero.
+func (d *desktop) owned() cluster.Epoch {
+	switch {
+	case d.arrived():
+		return d.record.Attempt.Epoch
+	case d.record.HostedBy(d.cfg.Self):
+		return d.record.Epoch
+	}
+	return 0
+}
+
+// frozen reports whether an attempt keeps the process from running.
+func (d *desktop) frozen() bool {
+	switch a, p := d.record.Attempt, d.departure; {
+	case a == nil:
+		return false
+	case a.From != d.cfg.Self:
+		return !d.arrived()
+	case p != nil && p.source != nil:
+		return p.frozen
+	}
+	// An earlier daemon opened the attempt, and may have sent RELEASE if it paused the desktop (X2).
+	return d.machine == nil || d.machine.Paused()
+}
+
+// leasing reports whether a renewal of the node's lease matters to the desktop. It does not to a peer or a standby.
+func (d *desktop) leasing() bool { return d.machine != nil || d.waiting() }
+
+func (d *desktop) waiting() bool {
+	return d.arrival != nil || len(d.disk.held) > 0 || d.machine == nil && d.record.Crowded && d.record.HostedBy(d.cfg.Self)
+}
+
+// enlist adds the desktop to the agent's lessees, if it should be one.
+func (d *desktop) enlist() {
+	if !d.enlisted && d.leasing() {
+		d.enlisted, d.lessees = true, append(d.lessees, d)
+	}
+}
+
+// renew follows a renewal of the node's lease. For a desktop that just runs it is one store to memory, which wakes nothing.
+// The desktop has a machine only while mayHold is true of it, since syncMachine follows every change of its record.
+func (d *desktop) renew(lapsed bool) {
+	if m := d.machine; m != nil {
+		if lapsed {
+			d.noteLapse()
+		}
+		m.Lease(d.lease)
+	}
+	if d.waiting() {
+		d.reconcile()
+	}
+}
+
+// noteLapse records the time for which the process has lacked a lease.
+func (d *desktop) noteLapse() {
+	if m := d.machine; m != nil && !m.Paused() {
+		d.stalled(d.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
+	}
+}
+
+// stalled records a stop that has just ended, if it broke the limit.
+func (d *desktop) stalled(length time.Duration, cause string) {
+	if length > handoff.MaxFreeze {
+		d.log.Warn("the desktop stalled", "length", length, "cause", cause)
+		d.Propose(ledger.RecordStall{Name: d.name, Length: length, Cause: cause}, nil)
+		if p := d.departure; p != nil && !p.frozen { // the attempt carries the history as it was, so the next one must
+			p.Abandon("the desktop has just stalled")
+		}
+	}
+}
+
+// Stalled records a stop that the agent could not see, for every desktop that runs on this node.
+func (a *Agent) Stalled(length time.Duration, cause string) {
+	for name, d := range a.desktops {
+		if d.record.Started && a.Hosting(name).Machine != nil {
+			d.stalled(length, cause)
+		}
+	}
+}
+
+// bind gives a process its epoch and lease. It stays paused.
+func (d *desktop) bind(m guest.Control, epoch cluster.Epoch) {
+	d.machine, d.pausedBy = m, 0
+	m.SetEpoch(epoch)
+	m.Lease(d.lease)
+}
+
+// retire lets the process of a desktop that has moved away end by itself.
+func (d *desktop) retire() {
+	if d.machine == nil {
+		return
+	}
+	if d.retiring != nil {
+		d.retiring.Kill()
+	}
+	d.retiring, d.machine, d.retireBy = d.machine, nil, d.now().Add(retireWithin)
+	d.retiring.Lease(0)
+	d.retiring.Retire()
+}
+
+func (d *desktop) syncMachine() {
+	switch m := d.retiring; {
+	case m == nil:
+	case m.Exited():
+		d.retiring = nil
+	case d.now() >= d.retireBy:
+		m.Kill()
+	default:
+		d.alarm.By(d.retireBy)
+	}
+	switch m := d.machine; {
+	case m == nil:
+	case m.Exited():
+		d.machine = nil
+	case !d.mayHold(m.Epoch()):
+		m.Lease(0)
+		m.Kill()
+		d.machine = nil
+	case m.Paused() && !d.frozen():
+		m.Lease(d.lease)
+		m.Resume()
+		if d.pausedBy != 0 {
+			d.stalled(d.now().Sub(d.pausedBy), "its node's daemon restarted during a cutover")
+			d.pausedBy = 0
+		}
+	}
+}
+
+// Hosting is what a node knows of a desktop that it owns.
+type Hosting struct {
+	Epoch   cluster.Epoch
+	Machine guest.Control // nil if it has no process
+	Running bool
+	Trouble error // why it has not booted, or cannot write
+}
+
+// Hosting describes a desktop that this node owns. Its Epoch is zero for any other.
+func (a *Agent) Hosting(name string) Hosting {
+	d := a.desktops[name]
+	if d == nil || d.owned() == 0 {
+		return Hosting{}
+	}
+	h := Hosting{Epoch: d.owned(), Machine: d.machine, Trouble: d.trouble}
+	h.Running = d.machine != nil && !d.machine.Paused() && a.Current()
+	if d.replica != nil && d.replica.Err() != nil {
+		h.Trouble = d.replica.Err()
+	} else if d.record.Rotten() {
+		h.Trouble = fmt.Errorf("%w, and no other replica has a good copy: see 'driftdesk status'", new(d.record.Rot))
+	}
+	return h
+}

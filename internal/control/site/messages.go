@@ -1,0 +1,48 @@
+package site
+
+import (
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+)
+
+// Messages are all that agents send to each other.
+var Messages = wire.NewUnion(map[byte]any{
+	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{},
+
+	10: replica.Probe{}, 11: replica.Probed{}, 12: replica.Append{}, 13: replica.Appended{},
+	14: replica.Broken{}, 15: replica.Fetch{}, 16: replica.Fetched{}, 17: replica.Busy{},
+
+	20: handoff.Prepare{}, 21: handoff.Prepared{}, 22: handoff.Decline{}, 23: handoff.Seal{}, 24: handoff.Sealed{},
+	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
+	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{},
+
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{},
+
+	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
+	58: Muster{}, 59: Mustered{},
+
+	70: Paused{}, 71: PausedHeard{},
+
+	80: Purge{}, 81: Purged{},
+})
+
+// Lost tells a node that an operator has declared it lost. It may have left the ledger before that entry reached it.
+type Lost struct{}
+
+// Lane returns how one of Messages travels. Within a site, Relayed is Datagram.
+//
+// A census shares Raft's lane, so that a node which can follow the ledger can also be admitted to it.
+func Lane(msg any) wan.Lane {
+	switch msg.(type) {
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
+		return wan.Control
+	case replica.Message:
+		return wan.Bulk
+	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed:
+		return wan.Relayed
+	}
+	return wan.Datagram
+}

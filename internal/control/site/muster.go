@@ -1,0 +1,102 @@
+package site
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const maxRoll = 128 // sightings in one message
+
+// The messages of a muster (N2). Any node answers for its site, once its ledger has the same View.
+type (
+	// Muster asks what a site knows of the names, after the given one, that the sender's site is a registrar of.
+	Muster struct {
+		View  uint64
+		After string
+	}
+
+	// Mustered answers it. A roll of fewer than maxRoll is the last.
+	Mustered struct {
+		Muster
+		Roll []ledger.Sighting
+	}
+)
+
+// A muster is the reading of other sites' rolls. Every node keeps the alarm, and the leader asks.
+type muster struct {
+	*Agent
+	alarm *loop.Alarm
+	view  uint64
+	began clock.Time
+	parts map[cluster.Site]*rollCall // nil while there is no muster
+}
+
+type rollCall struct {
+	after     string // all up to this name is in the ledger
+	proposing bool
+}
+
+// follow starts a muster that the ledger has begun, and forgets one that it has ended.
+func (m *muster) follow() {
+	switch dir := m.ledger.Directory; {
+	case len(dir.Awaited) == 0:
+		m.parts = nil
+	case m.parts == nil || m.view != dir.View:
+		m.view, m.began, m.parts = dir.View, m.now(), map[cluster.Site]*rollCall{}
+		m.alarm.In(0)
+	}
+}
+
+func (m *muster) repeat() {
+	if m.parts == nil || m.joined == 0 {
+		return
+	}
+	if _, leading := m.member.Leading(); leading {
+		for _, site := range m.ledger.Directory.Awaited {
+			m.ask(site)
+		}
+	}
+	m.alarm.In(backOff(m.now().Sub(m.began)))
+}
+
+func (m *muster) ask(site cluster.Site) {
+	if m.parts[site] == nil {
+		m.parts[site] = &rollCall{}
+	}
+	if call := m.parts[site]; !call.proposing {
+		m.sendSite(site, m.cfg.Rand.IntN(1<<16), Muster{m.view, call.after})
+	}
+}
+
+func (m *muster) asked(from cluster.Node, q Muster) {
+	if m.Current() && q.View == m.ledger.Directory.View {
+		m.Send(from, Mustered{q, m.ledger.Roll(from.Site(), q.After, maxRoll)})
+	}
+}
+
+func (m *muster) answered(site cluster.Site, msg Mustered) {
+	call := m.parts[site]
+	if call == nil || call.proposing || msg.Muster != (Muster{m.view, call.after}) || len(msg.Roll) > maxRoll {
+		return
+	}
+	last := len(msg.Roll) < maxRoll
+	call.proposing = true
+	m.Propose(ledger.Enrol{Site: site, View: m.view, Roll: msg.Roll, Last: last}, func(err error) {
+		if call.proposing = false; err == nil && !last && m.parts[site] == call {
+			call.after = msg.Roll[len(msg.Roll)-1].Name
+			m.ask(site)
+		}
+	})
+}
+
+// Mustering returns for how long this node has known of a muster that has not ended.
+func (a *Agent) Mustering() time.Duration {
+	if a.muster.parts == nil {
+		return 0
+	}
+	return a.now().Sub(a.muster.began)
+}

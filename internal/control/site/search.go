@@ -1,0 +1,147 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+const (
+	locateRepeat = 150 * time.Millisecond
+	askAllAfter  = 6  // repeats in which no registrar has answered
+	giveUpAfter  = 20 // repeats
+)
+
+// The ways in which a search fails.
+var (
+	ErrNotFound    = errors.New("does not exist")
+	ErrUnreachable = errors.New("cannot be reached")
+)
+
+// A search's messages. Any node answers for its site.
+type (
+	// Locate asks a site to tell Seeker what it knows of a name. A site that has seen the desktop
+	// elsewhere also passes the question on, so that the owner's answer takes one trip less.
+	Locate struct {
+		Search uint64
+		Seeker cluster.Node
+		Name   string
+		Token  pki.TokenID `cbor:",omitzero"`
+
+		// After is the epoch of the sighting that led here. Only a later one leads on, so no trail goes round.
+		After cluster.Epoch `cbor:",omitempty"`
+	}
+
+	// Located answers it. Node, and the token's Standing, are set by the site that owns the desktop.
+	Located struct {
+		Search uint64
+		ledger.Sighting
+		Exists   bool
+		Node     cluster.Node    `cbor:",omitempty"`
+		Standing ledger.Standing `cbor:",omitempty"`
+
+		// Registrar means that the site is told of the desktop's moves, and Final that it would know of any desktop of the name.
+		Registrar, Final bool `cbor:",omitempty"`
+	}
+)
+
+func (a *Agent) locate(q Locate) Located {
+	rec := a.ledger.Desktop(q.Name)
+	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: a.ledger.Exists(rec)}
+	if rec.Presence != ledger.Resident {
+		l.Registrar = a.ledger.Directory.Founded && slices.Contains(a.ledger.Registrars(q.Name), a.site())
+		l.Final = !l.Exists && a.ledger.Grants(q.Name)
+		return l
+	}
+	l.Standing = rec.Standing(q.Token)
+	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
+		l.Node = a.cfg.Self.Node
+	}
+	return l
+}
+
+func (a *Agent) sought(q Locate) {
+	if !a.Current() {
+		return
+	}
+	l := a.locate(q)
+	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
+		q.After = l.Epoch
+		a.sendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)
+	}
+}
+
+// A search follows the sightings of a desktop, the highest epoch first, to the site that owns it.
+type search struct {
+	*Agent
+	query      Locate
+	done       func(Located, error)
+	registrars []cluster.Site
+	latest     Located
+	informed   bool // by a registrar
+	turn       int
+}
+
+// Find calls done with the node that answers for a desktop: its host, or while that is down, another node of its site.
+// It asks the name's registrars and the site that this one last heard of, all at once.
+func (a *Agent) Find(name string, done func(cluster.Node, error)) {
+	a.Vouch(name, pki.TokenID{}, func(l Located, err error) { done(l.Node, err) })
+}
+
+// Vouch is Find, and also learns what the desktop's record says of a user's token.
+func (a *Agent) Vouch(name string, token pki.TokenID, done func(Located, error)) {
+	query := Locate{Search: a.cfg.Rand.Uint64(), Seeker: a.cfg.Self.Node, Name: name, Token: token}
+	latest := a.locate(query)
+	if latest.Node != "" && a.Current() {
+		done(latest, nil)
+		return
+	}
+	s := &search{Agent: a, query: query, done: done, latest: latest, registrars: a.ledger.Registrars(name)}
+	a.searches[query.Search] = s
+	s.repeat()
+}
+
+func (s *search) repeat() {
+	sites := s.registrars
+	switch s.turn++; {
+	case s.searches[s.query.Search] != s:
+		return
+	case s.turn > giveUpAfter && s.latest.Exists:
+		s.end(Located{}, fmt.Errorf("desktop %s was last seen at site %s, which %w", s.query.Name, s.latest.Site, ErrUnreachable))
+		return
+	case s.turn > giveUpAfter:
+		s.end(Located{}, fmt.Errorf("no site that answered has desktop %s, and site %s, which would know of it, %w", s.query.Name, s.ledger.Registrar(s.query.Name), ErrUnreachable))
+		return
+	case s.turn%askAllAfter == 0 && !s.informed:
+		sites = s.cfg.Roster.Sites()
+	case s.latest.Exists && !slices.Contains(sites, s.latest.Site):
+		sites = append(slices.Clip(sites), s.latest.Site)
+	}
+	for _, site := range sites {
+		s.sendSite(site, s.turn+int(s.query.Search>>48), s.query)
+	}
+	s.cfg.Loop.After(locateRepeat, s.repeat)
+}
+
+func (s *search) answered(l Located) {
+	s.informed = s.informed || l.Registrar
+	switch {
+	case l.Epoch < s.latest.Epoch:
+	case l.Node != "":
+		s.end(l, nil)
+	case l.Final:
+		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
+	case l.Epoch > 0:
+		s.latest = l
+	}
+}
+
+func (s *search) end(l Located, err error) {
+	delete(s.searches, s.query.Search)
+	s.done(l, err)
+}

@@ -1,0 +1,115 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// A settlement is the state of S1 or S3 for one attempt.
+type settlement struct {
+	epoch   cluster.Epoch
+	due     clock.Time
+	hurried bool // this node polls even if it does not lead
+	noes    []cluster.Member
+}
+
+// settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
+func (e *errand) settle(leading bool) {
+	a, s := e.record.Attempt, &e.settlement
+	if a == nil {
+		return
+	}
+	if s.epoch != a.Epoch {
+		*s = settlement{epoch: a.Epoch, due: e.now().Add(handoff.SettleAfter)}
+	}
+	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
+	switch {
+	case !leading && !s.hurried:
+		return
+	case e.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
+		e.alarm.By(s.due)
+		return
+	case a.Inbound():
+		for _, r := range a.Replicas {
+			e.Send(r.Node, handoff.Poll{ID: id})
+		}
+		e.tally() // no vote will come if every replica is lost
+	default:
+		e.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
+	}
+	e.alarm.In(errandRepeat)
+}
+
+// hurry polls the desktop's inbound attempt now, since its source has given up or is waiting.
+func (a *Agent) hurry(name string) {
+	if e := a.errands[name]; e != nil && e.record.Attempt.Inbound() && !e.settlement.hurried {
+		e.settlement.hurried = true
+		e.run()
+	}
+}
+
+// voted counts a replica's report towards a verdict (S2).
+func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
+	e := a.errands[v.Desktop]
+	if e == nil {
+		return
+	}
+	attempt, s := e.record.Attempt, &e.settlement
+	if !attempt.Inbound() || attempt.Epoch != v.Epoch || !slices.Contains(ledger.NodesOf(attempt.Replicas), from.Node) {
+		return
+	}
+	if v.Unlisted {
+		from.Incarnation = 0
+	}
+	if v.Open {
+		e.propose(ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: true})
+	} else if !slices.Contains(s.noes, from) {
+		s.noes = append(s.noes, from)
+		e.tally()
+	}
+}
+
+// tally closes an inbound attempt as STAYED if a quorum has said NO (S2).
+func (e *errand) tally() {
+	if a := e.record.Attempt; handoff.Quorum(a.Replicas, e.withLost(e.settlement.noes, a.Replicas)) {
+		e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
+	}
+}
+
+// inquired answers a source that asks for a verdict (S3).
+func (a *Agent) inquired(from cluster.Node, q handoff.Inquiry) {
+	rec := a.ledger.Desktop(q.Desktop)
+	switch moved, settled := rec.Verdict(q.Epoch); {
+	case rec.Attempt != nil && rec.Attempt.Epoch == q.Epoch:
+		a.hurry(q.Desktop)
+	case from.Site() == a.site():
+	case settled:
+		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest})
+	default:
+		a.Propose(ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
+	}
+}
+
+// judged closes an outbound attempt on its verdict (S4).
+func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
+	confirm := func(error) {
+		if v.Moved && a.ledger.Desktop(v.Desktop).Closed(v.Epoch) {
+			a.Send(from, handoff.Closed{ID: v.ID})
+		}
+	}
+	if attempt := a.ledger.Desktop(v.Desktop).Attempt; attempt != nil && attempt.Epoch == v.Epoch && attempt.To.Site() == from.Site() {
+		a.Propose(ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
+	} else {
+		confirm(nil)
+	}
+}
+
+func (a *Agent) confirmed(from cluster.Node, c handoff.Closed) {
+	if slices.Contains(a.ledger.Desktop(c.Desktop).Owed, ledger.Owed{Epoch: c.Epoch, Site: from.Site()}) {
+		a.Propose(ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
+	}
+}

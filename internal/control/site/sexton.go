@@ -1,0 +1,162 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	expireEvery = time.Second
+
+	// maxErasing keeps a node that returns to thousands of erasures from starving its desktops' writes.
+	maxErasing = 8
+)
+
+// The messages by which a deletion reaches the sites that may hold a standby. Any node answers for its site.
+type (
+	// Purge asks a site to erase what it holds of a desktop.
+	Purge struct{ ledger.Sighting }
+
+	// Purged says that all its nodes have.
+	Purged struct{ ledger.Sighting }
+)
+
+// The sexton ends deleted desktops when their time is up, and sees their copies erased.
+// Every node minds its own clock and its own disk, and the leader asks the other sites.
+type sexton struct {
+	*Agent
+	expiring, erasing *loop.Alarm
+	votes             int               // in flight
+	busy              int               // with this node's copies
+	chores            map[string]*chore // by the erasure's key
+}
+
+// A chore is this node's work on one erasure.
+type chore struct {
+	of         ledger.Erasure // as it last grew
+	since, due clock.Time
+	turn       int // chooses the node that a message to a site goes to
+	busy       bool
+	warned     bool
+}
+
+func newSexton(a *Agent) *sexton {
+	s := &sexton{Agent: a, chores: map[string]*chore{}}
+	s.expiring, s.erasing = loop.NewAlarm(a.cfg.Loop, s.expire), loop.NewAlarm(a.cfg.Loop, s.work)
+	return s
+}
+
+// follow sets the alarms for as long as there is anything to wait for.
+func (s *sexton) follow() {
+	if s.joined != 0 && s.ledger.Restorable() > 0 {
+		s.expiring.In(expireEvery)
+	}
+	if s.joined != 0 && len(s.ledger.Erasures)+len(s.chores) > 0 {
+		s.erasing.In(errandRepeat)
+	}
+}
+
+func (s *sexton) expire() {
+	defer s.follow()
+	if s.votes > 0 || !s.Current() {
+		return
+	}
+	for _, name := range s.ledger.Unattested(s.cfg.Self.Node, s.cfg.Loop.Wall()) {
+		s.votes++
+		s.Propose(ledger.Attest{Name: name}, func(error) { s.votes-- })
+	}
+}
+
+func (s *sexton) work() {
+	defer s.follow()
+	_, leading := s.member.Leading()
+	maps.DeleteFunc(s.chores, func(key string, c *chore) bool {
+		_, waiting := s.ledger.Erasures[key]
+		return !waiting && !c.busy
+	})
+	if !s.Current() {
+		return
+	}
+	for _, e := range s.ledger.ErasuresOf(func(e ledger.Erasure) bool { return s.owes(e) || leading && len(e.Sites) > 0 }) {
+		c := s.chores[e.Key()]
+		if c == nil {
+			c = &chore{turn: s.cfg.Rand.IntN(1 << 16)}
+			s.chores[e.Key()] = c
+		}
+		if c.of.Index != e.Index || c.of.Epoch != e.Epoch {
+			c.of, c.since, c.due = e, s.now(), 0
+		}
+		if s.now() < c.due || s.owes(e) && s.busy == maxErasing {
+			continue
+		}
+		c.due, c.turn = s.now().Add(backOff(s.now().Sub(c.since))), c.turn+1
+		if s.owes(e) && !c.busy {
+			s.erase(e, c)
+		}
+		for _, site := range e.Sites {
+			if leading {
+				s.sendSite(site, c.turn, Purge{e.Sighting})
+			}
+		}
+	}
+}
+
+func (s *sexton) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.cfg.Self.Node) }
+
+// erase makes sure that this node has nothing of a desktop, and tells the ledger.
+// The replica has mostly gone by then, but only this waits for that to be durable.
+func (s *sexton) erase(e ledger.Erasure, c *chore) {
+	rec, d, dir := s.ledger.Desktop(e.Name), s.desktops[e.Name], s.Dir(e.Name, e.ID)
+	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.cfg.Self.Node)
+	if !wanted && (s.removing[dir] || d != nil && d.replica != nil && d.replicaID == e.ID) {
+		return
+	}
+	c.busy, s.busy = true, s.busy+1
+	finish := func(error) { c.busy, s.busy = false, s.busy-1 }
+	confirm := func() { s.Propose(ledger.Erased{Name: e.Name, ID: e.ID, Index: e.Index}, finish) }
+	if wanted { // again, since a restore
+		confirm()
+		return
+	}
+	var err error
+	s.removing[dir] = true
+	s.cfg.Loop.Go(func() {
+		if err = s.removeFolder(dir); err == nil {
+			err = s.cfg.Erase(e)
+		}
+	}, func() {
+		delete(s.removing, dir)
+		if s.desktop(e.Name).reconcile(); err == nil {
+			confirm()
+			return
+		}
+		if finish(err); !c.warned && s.now().Sub(c.since) > errandAtMost {
+			c.warned = true
+			s.cfg.Log.Warn("cannot erase a deleted desktop's copy yet, and will keep trying", "desktop", e.Name, "error", err)
+		}
+	})
+}
+
+func (s *sexton) purge(from cluster.Node, p Purge) {
+	rec := s.ledger.Desktop(p.Name)
+	if a := rec.Attempt; a != nil && !a.Inbound() && rec.Spec.ID == p.ID && p.Epoch > a.Epoch {
+		// It can only have been deleted elsewhere if it moved. The verdict may never come, and it must not resume here then.
+		s.Propose(ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
+	} else if !s.ledger.Heeded(p.Sighting) {
+		s.Propose(ledger.Purge(p), nil)
+	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); len(e.Nodes) == 0 {
+		s.Send(from, Purged(p))
+	}
+}
+
+func (s *sexton) purged(from cluster.Node, p Purged) {
+	if e, _ := s.ledger.Erasure(p.Name, p.ID); slices.Contains(e.Sites, from.Site()) {
+		s.Propose(ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
+	}
+}

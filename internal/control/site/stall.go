@@ -1,0 +1,101 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// spareParts divides failover_after into the time that a spare has to answer. It holds nothing yet, so little is lost with it.
+const spareParts = 4
+
+// stall is the part of a desktop that ends a wait for its disk, when its node is up and keeps its lease (X6).
+type stall struct {
+	failingSince clock.Time // of this node's copy; zero while it works
+	shunnedSince clock.Time // every listed peer; zero while one answers
+}
+
+// timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
+func (d *desktop) timeStall() {
+	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
+	d.failingSince = d.since(d.failingSince, d.replica != nil && d.replica.Err() != nil)
+	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
+}
+
+// resigning gives the desktop up if this node cannot write its disk, and the peers could.
+func (d *desktop) resigning() bool {
+	rec, failing := d.record, d.failingSince != 0
+	if !failing && d.shunning() {
+		return false
+	}
+	if slices.ContainsFunc(rec.Replicas, func(m cluster.Member) bool { return m != d.cfg.Self && !d.ledger.Live(m) }) {
+		return false
+	}
+	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}
+	switch {
+	case failing && d.now().Sub(d.failingSince) >= d.cfg.FailoverAfter:
+		resign.For = d.now().Sub(d.failingSince)
+	case !failing && d.shunnedSince != 0 && rec.Joining == "" && len(rec.Shunned) >= ledger.Replication:
+		// Spares are as silent as the peers, so the fault is most likely this node's.
+		resign.For, resign.Isolated = d.now().Sub(d.shunnedSince)+d.cfg.FailoverAfter, true
+	default:
+		return false
+	}
+	d.propose(resign)
+	return true
+}
+
+// since returns when a condition began to hold, or zero if it does not.
+func (d *desktop) since(began clock.Time, holds bool) clock.Time {
+	switch {
+	case !holds:
+		return 0
+	case began == 0:
+		return d.now()
+	}
+	return began
+}
+
+// shunning tells the ledger of the nodes that are up and have long not answered this one. It reports whether the ledger has yet to hear.
+func (d *desktop) shunning() bool {
+	rec, w := d.record, d.writer()
+	if w == nil || !d.Current() {
+		return len(rec.Shunned) > 0
+	}
+	var silent []cluster.Node
+	for peer, since := range w.Unanswered() {
+		patience := d.cfg.FailoverAfter
+		if peer.Node == rec.Joining && len(rec.Shunned) > 0 {
+			patience /= spareParts
+		}
+		if d.ledger.Live(peer) && d.now().Sub(max(since, d.leasedSince)) >= patience {
+			silent = append(silent, peer.Node)
+		}
+	}
+	// Nodes that were tried stay shunned while a replica is silent, so that each spare has its turn.
+	if slices.ContainsFunc(silent, func(n cluster.Node) bool { return n != rec.Joining }) {
+		copies := rec.Copies()
+		silent = append(silent, slices.DeleteFunc(slices.Clone(rec.Shunned), func(n cluster.Node) bool { return slices.Contains(copies, n) })...)
+	} else {
+		silent = nil
+	}
+	if slices.Sort(silent); slices.Equal(silent, rec.Shunned) {
+		return false
+	}
+	d.propose(ledger.Shun{Name: d.name, Epoch: rec.Epoch, Nodes: silent})
+	return true
+}
+
+// reportRot keeps the ledger up to date with the block that no replica can supply, so that an operator hears of it (D5).
+func (d *desktop) reportRot() {
+	var rot store.RotError
+	if d.replica != nil && d.replica.Lost() != nil {
+		rot = *d.replica.Lost()
+	}
+	if rot != d.record.Rot {
+		d.propose(ledger.SetRot{Name: d.name, Epoch: d.record.Epoch, Rot: rot})
+	}
+}

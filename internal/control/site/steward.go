@@ -1,0 +1,94 @@
+package site
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const stewardRepeat = 200 * time.Millisecond
+
+// The messages by which an order to pause or resume moves reaches a site that was cut off when it was given. Any node answers for its site.
+type (
+	// Paused tells a site of an order.
+	Paused struct{ Pause ledger.Pause }
+
+	// PausedHeard says that its ledger has had the order.
+	PausedHeard struct{ Issued time.Time }
+)
+
+// The steward carries out operators' standing orders. All that it needs is in the ledger. Every node keeps the alarms, and the leader acts.
+type steward struct {
+	*Agent
+	draining, telling *loop.Alarm
+	proposals         int // in flight
+}
+
+func newSteward(a *Agent) *steward {
+	s := &steward{Agent: a}
+	s.draining, s.telling = loop.NewAlarm(a.cfg.Loop, s.drain), loop.NewAlarm(a.cfg.Loop, s.tell)
+	return s
+}
+
+// follow sets the alarms for as long as there are orders.
+func (s *steward) follow() {
+	if s.joined != 0 && len(s.ledger.Drains) > 0 {
+		s.draining.In(stewardRepeat)
+	}
+	if s.joined != 0 && len(s.ledger.OwedPauses) > 0 {
+		s.telling.In(heraldRepeat)
+	}
+}
+
+func (s *steward) drain() {
+	defer s.follow()
+	if _, leading := s.member.Leading(); !leading || s.proposals > 0 || !s.Current() {
+		return
+	}
+	// A drained node is about to be stopped, which should cost the site no election.
+	nodes := s.cfg.Roster.Nodes(s.site())
+	if i := slices.IndexFunc(nodes, s.mayLead); i >= 0 && s.ledger.Draining(s.cfg.Self.Node) {
+		s.member.HandOver(nodes[i])
+	}
+	for _, step := range s.ledger.Evacuation(s.cfg.Loop.Wall()) {
+		if step.Due {
+			s.proposals++
+			s.Propose(ledger.Evacuate{Name: step.Name, MoveID: fmt.Sprintf("drain-%012x", s.cfg.Rand.Uint64()>>16)}, func(error) { s.proposals-- })
+		}
+	}
+}
+
+func (s *steward) mayLead(node cluster.Node) bool {
+	return s.member.Votes(node) && s.ledger.Nodes[node].Health == ledger.Up && !s.ledger.Draining(node)
+}
+
+func (s *steward) tell() {
+	defer s.follow()
+	if _, leading := s.member.Leading(); leading {
+		for _, site := range slices.Sorted(maps.Keys(s.ledger.OwedPauses)) {
+			s.sendSite(site, s.cfg.Rand.IntN(1<<16), Paused{s.ledger.OwedPauses[site]})
+		}
+	}
+}
+
+func (s *steward) paused(from cluster.Node, msg Paused) {
+	if !s.Current() {
+		return
+	}
+	s.Propose(ledger.SetPause{Pause: msg.Pause, Sites: []cluster.Site{s.site()}}, func(err error) {
+		if err == nil {
+			s.Send(from, PausedHeard{msg.Pause.Issued})
+		}
+	})
+}
+
+func (s *steward) pausedHeard(from cluster.Node, msg PausedHeard) {
+	if _, owed := s.ledger.OwedPauses[from.Site()]; owed {
+		s.Propose(ledger.PauseDelivered{Site: from.Site(), Issued: msg.Issued}, nil)
+	}
+}

@@ -1,0 +1,189 @@
+// Package memory holds a desktop's memory and finds the pages that it writes.
+package memory
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+const sizeSeals = unix.F_SEAL_GROW | unix.F_SEAL_SHRINK
+
+// A Region is page-addressed memory of a fixed size that processes can share.
+// A page that was never written is a hole: it reads as zeros and takes no RAM.
+// A Region is safe for concurrent use.
+type Region struct {
+	file  *os.File
+	pages int
+
+	viewing sync.RWMutex // read-held while view is in use
+	view    *Mapping     // made on first use
+	closed  bool
+}
+
+// Create returns a region of zeros.
+func Create(size int64) (*Region, error) {
+	if err := page.CheckMemorySize(size); err != nil {
+		return nil, err
+	}
+	fd, err := unix.MemfdCreate("driftdesk-memory", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, fmt.Errorf("create memory: %w", err)
+	}
+	f := os.NewFile(uintptr(fd), "memory")
+	if err = f.Truncate(size); err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sizeSeals|unix.F_SEAL_SEAL)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("size memory: %w", err), f.Close())
+	}
+	return &Region{file: f, pages: page.Count(size)}, nil
+}
+
+// Open returns the region behind a file that Create made, in this process or another.
+// On success the region owns f.
+func Open(f *os.File) (*Region, error) {
+	seals, err := unix.FcntlInt(f.Fd(), unix.F_GET_SEALS, 0)
+	if err != nil || seals&sizeSeals != sizeSeals {
+		return nil, fmt.Errorf("%s is not a memory region: its size is not sealed", f.Name())
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if err := page.CheckMemorySize(info.Size()); err != nil {
+		return nil, err
+	}
+	return &Region{file: f, pages: page.Count(info.Size())}, nil
+}
+
+// Pages returns the size of the region in pages.
+func (r *Region) Pages() int { return r.pages }
+
+// File returns the file to hand to another process. The region still owns it.
+func (r *Region) File() *os.File { return r.file }
+
+// Close drops this process's hold on the region.
+func (r *Region) Close() (err error) {
+	r.viewing.Lock()
+	defer r.viewing.Unlock()
+	if r.view != nil {
+		err = r.view.Close()
+	}
+	r.view, r.closed = nil, true
+	return errors.Join(err, r.file.Close())
+}
+
+// access calls use with a run of pages, as this process maps them.
+// That spares a system call for each, and pwrite would let only one core write at a time.
+func (r *Region) access(first page.Number, size int, use func([]byte)) error {
+	if err := r.checkRun(first, size); err != nil {
+		return err
+	}
+	r.viewing.RLock()
+	if r.view != nil {
+		defer r.viewing.RUnlock()
+		use(r.view.Bytes[first.Offset():][:size])
+		return nil
+	}
+	r.viewing.RUnlock()
+	if err := r.mapView(); err != nil {
+		return err
+	}
+	return r.access(first, size, use)
+}
+
+func (r *Region) mapView() (err error) {
+	r.viewing.Lock()
+	defer r.viewing.Unlock()
+	if r.closed {
+		return os.ErrClosed
+	}
+	if r.view == nil {
+		r.view, err = r.Map()
+	}
+	return err
+}
+
+// Peek is a faster Read, for pages that are seldom holes. It fills those that are.
+func (r *Region) Peek(first page.Number, dst []byte) error {
+	return r.access(first, len(dst), func(run []byte) { copy(dst, run) })
+}
+
+// Read copies whole pages into dst. Holes stay holes.
+func (r *Region) Read(first page.Number, dst []byte) error {
+	if err := r.checkRun(first, len(dst)); err != nil {
+		return err
+	}
+	_, err := r.file.ReadAt(dst, first.Offset())
+	return err
+}
+
+// Write copies whole pages from src.
+func (r *Region) Write(first page.Number, src []byte) error {
+	return r.access(first, len(src), func(run []byte) { copy(run, src) })
+}
+
+// Zero turns count pages into a hole.
+func (r *Region) Zero(first page.Number, count int) error {
+	if err := r.checkRun(first, count*page.Size); err != nil || count == 0 {
+		return err
+	}
+	return control(r.file, func(fd int) error {
+		const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+		return os.NewSyscallError("fallocate", unix.Fallocate(fd, punch, first.Offset(), int64(count)*page.Size))
+	})
+}
+
+// Data returns, ascending, the pages that are not holes. Some may hold zeros.
+func (r *Region) Data() ([]page.Number, error) {
+	var data []page.Number
+	err := control(r.file, func(fd int) error {
+		for end := int64(0); ; {
+			start, err := unix.Seek(fd, end, unix.SEEK_DATA)
+			if errors.Is(err, unix.ENXIO) {
+				return nil
+			}
+			if err == nil {
+				end, err = unix.Seek(fd, start, unix.SEEK_HOLE)
+			}
+			if err != nil {
+				return os.NewSyscallError("lseek", err)
+			}
+			data = appendRun(data, uint64(start), uint64(end))
+		}
+	})
+	return data, err
+}
+
+func (r *Region) checkRun(first page.Number, size int) error {
+	if size < 0 || size%page.Size != 0 || int(first)+size/page.Size > r.pages {
+		return fmt.Errorf("%d bytes at page %d are not whole pages within a memory of %d", size, first, r.pages)
+	}
+	return nil
+}
+
+// appendRun appends the pages between two byte offsets.
+func appendRun(pages []page.Number, start, end uint64) []page.Number {
+	for ; start < end; start += page.Size {
+		pages = append(pages, page.Number(start/page.Size))
+	}
+	return pages
+}
+
+// control calls use with f's descriptor, which a concurrent Close cannot take away meanwhile.
+func control(f *os.File, use func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = use(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
+}

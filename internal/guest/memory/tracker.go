@@ -1,0 +1,24 @@
+package memory
+
+import "github.com/driftdesk/driftdesk/internal/base/page"
+
+// A Tracker finds the pages that a guest writes, with no help from the guest.
+// It is safe for concurrent use.
+type Tracker interface {
+	// Scan returns, ascending, the pages that the guest may have written since the last
+	// Scan or Reset. A write that races it shows now or next time. After an error,
+	// any page may have been written.
+	Scan() ([]page.Number, error)
+
+	// Read is Region.Read, but such that any later difference from what it returned
+	// shows in a later Scan. What it returns is at least as new as the last Scan.
+	Read(first page.Number, dst []byte) error
+
+	// Reset takes the region as it is now as clean. Its cost grows with the region, so it is
+	// for a guest that has never run, once the daemon has filled its memory, and not for a freeze.
+	Reset() error
+
+	// Wrote declares whole pages that the daemon has written or zeroed since Reset,
+	// so that Scan does not take them for the guest's.
+	Wrote(first page.Number, content []byte)
+}

@@ -1,0 +1,85 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// sweeps is how many times the ledger is looked at within CollectAfter.
+const sweeps = 8
+
+func (c *Curator) collect(ctx context.Context) {
+	for unneeded := map[page.Hash]time.Time{}; clock.Sleep(ctx, c.CollectAfter/sweeps) == nil; {
+		unneeded = c.sweep(ctx, unneeded, time.Now())
+	}
+}
+
+// sweep removes each layer that for CollectAfter has been neither needed by the site nor held, unless another
+// site needs it and lacks it, or does not say. It takes and returns since when each layer has been unneeded.
+func (c *Curator) sweep(ctx context.Context, before map[page.Hash]time.Time, now time.Time) map[page.Hash]time.Time {
+	own, err := c.depot.Own()
+	if err != nil {
+		c.Log.Error("cannot list the layers to collect", "error", err)
+	}
+	own, lost := c.unneeded(own)
+	cutoff, after := now.Add(-c.CollectAfter), map[page.Hash]time.Time{}
+	var ripe []page.Hash
+	for _, layer := range own {
+		since, known := before[layer]
+		if !known {
+			since = now
+		}
+		if after[layer] = since; !since.After(cutoff) {
+			ripe = append(ripe, layer)
+		}
+	}
+	for _, site := range c.depot.roster.Sites() {
+		if site == c.depot.self.Site() || lost[site] {
+			continue
+		}
+		if lacked := c.depot.lackedAt(ctx, site, ripe); len(lacked) > 0 && ctx.Err() == nil {
+			c.Log.Info("keeping unused layers for a site that lacks them or does not answer", "site", site, "layers", len(lacked))
+			ripe = slices.DeleteFunc(ripe, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
+		} else if ctx.Err() != nil {
+			return after
+		}
+	}
+	ripe, _ = c.unneeded(ripe) // asking the sites took time
+	for _, layer := range ripe {
+		size := c.depot.Bytes(layer)
+		if removed, err := c.depot.Remove(layer, cutoff); err != nil {
+			c.Log.Error("cannot remove an unused layer", "layer", layer.String(), "error", err)
+		} else if removed {
+			c.Log.Info("removed an unused layer", "layer", layer.String(), "bytes", size)
+		}
+	}
+	return after
+}
+
+// Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
+func (c *Curator) Erase(layer page.Hash) error {
+	since, needed := time.Now(), false
+	if !c.Read(func(state *ledger.State) { needed = state.Needed()[layer] }) {
+		return errors.New("the node is out of touch with its site")
+	} else if needed {
+		return nil
+	}
+	return c.depot.Erase(layer, since)
+}
+
+// unneeded returns those of the layers that the site is known not to need, and the sites that were declared lost.
+func (c *Curator) unneeded(layers []page.Hash) (unneeded []page.Hash, lost map[cluster.Site]bool) {
+	c.Read(func(state *ledger.State) {
+		needed := state.Needed()
+		unneeded, lost = slices.DeleteFunc(layers, func(layer page.Hash) bool { return needed[layer] }), maps.Clone(state.LostSites)
+	})
+	return unneeded, lost
+}

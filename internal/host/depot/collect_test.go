@@ -1,0 +1,70 @@
+package depot
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	state, current := ledger.NewState("a"), true
+	c := NewCurator(shelves[0].Depot, Care{CollectAfter: time.Hour, Log: quiet, Read: func(f func(*ledger.State)) bool {
+		if current {
+			f(state)
+		}
+		return current
+	}})
+	var unneeded map[page.Hash]time.Time
+	now := time.Now()
+	survives := func(wait time.Duration) bool {
+		now = now.Add(wait)
+		unneeded = c.sweep(t.Context(), unneeded, now)
+		return shelves[0].Has(layers[0])
+	}
+	require.True(t, survives(time.Hour), "it has only just been found unneeded")
+
+	state.Images["office"] = ledger.Image{Layers: layers}
+	require.True(t, survives(time.Hour), "it is named")
+	clear(state.Images)
+	require.True(t, survives(time.Hour), "being named restarted the wait")
+
+	current = false
+	require.True(t, survives(time.Hour), "the ledger may be out of date")
+	current = true
+	require.True(t, survives(time.Hour))
+	require.True(t, survives(time.Hour-time.Second))
+
+	release := shelves[0].Hold(layers...)
+	require.True(t, survives(time.Second), "it is held")
+	release()
+	require.False(t, survives(0))
+}
+
+func TestALayerIsErasedAtOnceUnlessItIsNeededOrHeld(t *testing.T) {
+	shelves, layers, content := newSite(t)
+	erase := func(read func(func(*ledger.State)) bool) error {
+		return (&Curator{Care{Read: read}, shelves[0].Depot}).Erase(layers[0])
+	}
+	open, err := shelves[0].Open(layers)
+	require.NoError(t, err)
+	require.NoError(t, erase(reading(layers)))
+	require.Error(t, erase(func(func(*ledger.State)) bool { return false }))
+	release := shelves[0].Hold(layers...)
+	require.Error(t, erase(reading(nil)))
+	release()
+	require.NoError(t, open.Read(0, content))
+
+	for range 2 {
+		require.NoError(t, erase(reading(nil)))
+	}
+	files, err := os.ReadDir(shelves[0].dir)
+	require.NoError(t, err)
+	require.Empty(t, files)
+	require.Error(t, open.Read(0, content), "an open file keeps the bytes")
+}

@@ -1,0 +1,180 @@
+// Package depot gets a node the layers that its site needs, from whichever node has them, keeps them whole, and removes the rest.
+package depot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+)
+
+const (
+	// The name of a stream tells its sender how the layer ranks on the uplinks.
+	urgentService = "layer"
+	idleService   = "layer-idle"
+
+	// nominalFetch ranks a layer, whose size on the link is not known beforehand, behind regular commuters' moves.
+	nominalFetch = 256 << 20
+
+	// starveAfter is how long a write waits for its turn. The node that asked has given up by then.
+	starveAfter = time.Minute
+
+	// A write of up to so many bytes is a refusal. It takes no turn, or a busy site could not even say that it lacks a layer.
+	refusalBytes = 8
+)
+
+// errYielded ends an idle fetch that has a quicker rival.
+var errYielded = errors.New("the layer is coming another way")
+
+// A Depot is a node's library of layers, joined to the other nodes'.
+type Depot struct {
+	*image.Library
+	self      cluster.Node
+	roster    *cluster.Roster
+	transport *wan.Transport
+
+	mu     sync.Mutex
+	urgent map[page.Hash]int                     // calls of ensure under way
+	idle   map[page.Hash]context.CancelCauseFunc // the calls of ensureIdly under way
+}
+
+// New serves the library to other nodes.
+func New(library *image.Library, self cluster.Node, roster *cluster.Roster, transport *wan.Transport, link *uplink.Link) *Depot {
+	for service, class := range map[string]uplink.Class{urgentService: uplink.Move, idleService: uplink.Ahead} {
+		transport.Handle(service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) {
+			flow := link.Open(from)
+			defer flow.Close()
+			_ = library.Serve(ctx, &scheduled{conn, ctx, flow, class, time.Now()}) // the node that asked reports the failure, and tries another
+		})
+	}
+	return &Depot{
+		Library: library, self: self, roster: roster, transport: transport,
+		urgent: map[page.Hash]int{}, idle: map[page.Hash]context.CancelCauseFunc{},
+	}
+}
+
+// scheduled is a stream whose writes take their turn on the uplinks. It has no worth, which puts it last among copies ahead.
+type scheduled struct {
+	*wan.Conn
+	ctx   context.Context
+	flow  *uplink.Flow
+	class uplink.Class
+	since time.Time
+}
+
+func (s *scheduled) Write(p []byte) (int, error) {
+	if len(p) <= refusalBytes {
+		return s.Conn.Write(p)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, starveAfter)
+	defer cancel()
+	s.flow.Want(uplink.Need{Class: s.class, Bytes: nominalFetch}, s.since)
+	if err := s.flow.Write(ctx, s.Conn, p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Image verifies the layers, fetches any that is missing or corrupt, and stacks them. It asks this node's
+// own site first, then the likely ones, then all. An *image.MissingError names a layer that no node has.
+func (d *Depot) Image(ctx context.Context, layers []page.Hash, likely ...cluster.Site) (*image.Image, error) {
+	defer d.Hold(layers...)()
+	for _, layer := range layers {
+		if err := d.ensure(ctx, layer, likely); err != nil {
+			return nil, err
+		}
+	}
+	return d.Open(layers)
+}
+
+// ensure gets a layer at the rank of a move. It takes over from an idle fetch, and keeps what that has brought.
+func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Site) error {
+	d.mu.Lock()
+	d.urgent[layer]++
+	if cancel := d.idle[layer]; cancel != nil {
+		cancel(errYielded)
+	}
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.urgent[layer]--; d.urgent[layer] == 0 {
+			delete(d.urgent, layer)
+		}
+	}()
+	return d.Ensure(ctx, layer, d.sources(likely), d.dialer(urgentService))
+}
+
+// ensureIdly gets a layer in the uplinks' idle time, or fails with errYielded. One goroutine at a time may call it.
+func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node]) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	d.mu.Lock()
+	if d.idle[layer] = cancel; d.urgent[layer] > 0 {
+		cancel(errYielded)
+	}
+	d.mu.Unlock()
+	err := d.Ensure(ctx, layer, sources, d.dialer(idleService))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.idle, layer)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (d *Depot) dialer(service string) func(context.Context, cluster.Node) (net.Conn, error) {
+	return func(ctx context.Context, node cluster.Node) (net.Conn, error) {
+		return d.transport.Dial(ctx, node, service)
+	}
+}
+
+// Mend reads every block of the node's copy of a layer, and repairs it from other nodes. It returns what was
+// wrong, if anything, and an error if the copy may still be. Having no copy is an *image.MissingError and no damage.
+func (d *Depot) Mend(ctx context.Context, layer page.Hash) (damage *image.CorruptError, err error) {
+	err = d.Scrub(ctx, layer)
+	if damage, corrupt := errors.AsType[*image.CorruptError](err); corrupt {
+		return damage, d.ensure(ctx, layer, nil)
+	}
+	return nil, err
+}
+
+// Readable is Image without the wait for a full check, which each block gets as it is read.
+func (d *Depot) Readable(ctx context.Context, layers []page.Hash) (*image.Image, error) {
+	if img, err := d.Open(layers); err == nil {
+		return img, nil
+	}
+	return d.Image(ctx, layers)
+}
+
+func (d *Depot) sources(likely []cluster.Site) iter.Seq[cluster.Node] {
+	return d.nodesOf(slices.Concat([]cluster.Site{d.self.Site()}, likely, d.roster.Sites())...)
+}
+
+// nodesOf yields each other node of the sites once: site by site, and at random within each.
+func (d *Depot) nodesOf(sites ...cluster.Site) iter.Seq[cluster.Node] {
+	return func(yield func(cluster.Node) bool) {
+		asked := map[cluster.Node]bool{d.self: true}
+		for _, site := range sites {
+			nodes := d.roster.Nodes(site)
+			for _, i := range rand.Perm(len(nodes)) {
+				if !asked[nodes[i]] && !yield(nodes[i]) {
+					return
+				}
+				asked[nodes[i]] = true
+			}
+		}
+	}
+}

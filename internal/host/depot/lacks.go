@@ -1,0 +1,97 @@
+package depot
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+)
+
+// A node answers a stream of lackService with the layers that its site needs and that it has no copy of, or a corrupt one:
+//
+//	version u8 | n u32, little-endian | n x layer's name
+//
+// A node whose ledger may be out of date closes the stream without a word.
+const (
+	lackService = "layer-lacks"
+	lackVersion = 1
+	maxLacks    = 1 << 16
+	lacksWithin = 5 * time.Second
+)
+
+type lackHeader struct {
+	Version uint8
+	Count   uint32
+}
+
+func (c *Curator) tellLacks(_ context.Context, _ cluster.Node, conn *wan.Conn) {
+	defer conn.Close()
+	var needed map[page.Hash]bool
+	if !c.Read(func(state *ledger.State) { needed = state.Needed() }) {
+		return
+	}
+	var lacks []page.Hash
+	for layer := range needed {
+		if c.depot.Lacks(layer) {
+			lacks = append(lacks, layer)
+		}
+	}
+	_ = conn.SetDeadline(time.Now().Add(lacksWithin)) // fails only if the write will
+	_, _ = conn.Write(encodeLacks(lacks))             // the node that asked tries another
+}
+
+func encodeLacks(lacks []page.Hash) []byte {
+	message := binary.LittleEndian.AppendUint32([]byte{lackVersion}, uint32(len(lacks)))
+	for _, layer := range lacks {
+		message = append(message, layer[:]...)
+	}
+	return message
+}
+
+func readLacks(r io.Reader) ([]page.Hash, error) {
+	var header lackHeader
+	switch err := binary.Read(r, binary.LittleEndian, &header); {
+	case err != nil:
+		return nil, err
+	case header.Version != lackVersion:
+		return nil, fmt.Errorf("the answer has version %d, and this release speaks version %d", header.Version, lackVersion)
+	case header.Count > maxLacks:
+		return nil, fmt.Errorf("the answer has %d layers, and the limit is %d", header.Count, maxLacks)
+	}
+	lacks := make([]page.Hash, header.Count)
+	return lacks, binary.Read(r, binary.LittleEndian, lacks)
+}
+
+func (d *Depot) lacksOf(ctx context.Context, node cluster.Node) ([]page.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, lacksWithin)
+	defer cancel()
+	conn, err := d.transport.Dial(ctx, node, lackService)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return readLacks(conn)
+}
+
+// lackedAt returns those of the layers that a site needs and that none of its nodes has, leaving this one out.
+// It returns them all if no node answers.
+func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
+	layers = slices.Clone(layers)
+	for node := range d.nodesOf(site) {
+		if len(layers) == 0 {
+			break
+		}
+		if lacks, err := d.lacksOf(ctx, node); err == nil {
+			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return !slices.Contains(lacks, layer) })
+		}
+	}
+	return layers
+}

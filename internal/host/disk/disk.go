@@ -1,0 +1,264 @@
+// Package disk is a desktop's disk as a block device: its replicated overlay on top of its image.
+//
+// The overlay holds only blocks that differ from the image's, so equal disks have equal hash trees,
+// and trimming what the image leaves empty takes no space.
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	maxWrite   = 512  // blocks with data in one commit
+	maxZeros   = 8192 // blocks without
+	partBlocks = 64   // with data, in one replicated write
+
+	// maxUnacked is the most bytes that wait for an acknowledgement. It keeps a deep queue from
+	// looking like a peer that has fallen behind, and is all that a freeze can have to drain.
+	maxUnacked = replica.MaxBacklog / 4
+)
+
+// A Disk is an nbd.Device. Once its epoch is over, requests fail with nbd.ErrDisconnect.
+type Disk struct {
+	site  *site.Handle
+	depot *depot.Depot
+	name  string
+	spec  ledger.Spec
+	image *image.Image
+	user  User
+	locks rangeLock
+	room  *semaphore.Weighted // of maxUnacked
+}
+
+// A User is who a disk is opened for.
+type User struct {
+	// Epoch returns the epoch in which a request is made.
+	Epoch func() cluster.Epoch
+
+	// Guest is true for the desktop's own process, which may read the disk it left behind until it ends.
+	Guest bool
+}
+
+// Open returns the disk of a desktop that this node runs or is about to.
+func Open(ctx context.Context, h *site.Handle, layers *depot.Depot, record *ledger.Desktop, user User) (*Disk, error) {
+	img, err := layers.Readable(ctx, record.Spec.Layers)
+	if err != nil {
+		return nil, err
+	}
+	return newDisk(h, layers, record, img, user), nil
+}
+
+func newDisk(h *site.Handle, layers *depot.Depot, record *ledger.Desktop, img *image.Image, user User) *Disk {
+	return &Disk{site: h, depot: layers, name: record.Name, spec: record.Spec, image: img, user: user, room: semaphore.NewWeighted(maxUnacked)}
+}
+
+// Size implements nbd.Device.
+func (d *Disk) Size() int64 { return d.spec.DiskBytes }
+
+// ReadAt implements nbd.Device. It waits for overlapping writes, so it shows none that could yet be lost.
+func (d *Disk) ReadAt(ctx context.Context, p []byte, off int64) error {
+	s := spanOf(off, int64(len(p)))
+	defer d.locks.lock(s, false)()
+	if s.bytes() == len(p) {
+		return d.read(ctx, s.first, p)
+	}
+	buf := make([]byte, s.bytes())
+	err := d.read(ctx, s.first, buf)
+	copy(p, buf[off%page.Size:])
+	return err
+}
+
+// WriteAt implements nbd.Device.
+func (d *Disk) WriteAt(ctx context.Context, p []byte, off int64) error {
+	s := spanOf(off, int64(len(p)))
+	defer d.locks.lock(s, true)()
+	if s.bytes() == len(p) {
+		return d.write(ctx, s.first, p)
+	}
+	buf := make([]byte, s.bytes())
+	if err := d.read(ctx, s.first, buf); err != nil {
+		return err
+	}
+	copy(buf[off%page.Size:], p)
+	return d.write(ctx, s.first, buf)
+}
+
+// Zero implements nbd.Device.
+func (d *Disk) Zero(ctx context.Context, off, length int64) error {
+	head := min(-off&(page.Size-1), length)
+	tail := (length - head) % page.Size
+	for _, edge := range [][2]int64{{off, head}, {off + length - tail, tail}} {
+		if edge[1] > 0 {
+			if err := d.WriteAt(ctx, make([]byte, edge[1]), edge[0]); err != nil {
+				return err
+			}
+		}
+	}
+	s := spanOf(off+head, length-head-tail)
+	defer d.locks.lock(s, true)()
+	r, err := d.replica(ctx)
+	if err != nil {
+		return err
+	}
+	var blocks []store.Block
+	for i := range s.count {
+		n := s.first + page.Number(i)
+		if b := d.block(n, page.Zero, nil); b.Hash != r.Store().Hash(n) {
+			blocks = append(blocks, b)
+		}
+		if len(blocks) == maxZeros || i == s.count-1 {
+			if err := d.commit(len(blocks), maxZeros, func(from, to int) []store.Block { return blocks[from:to] }); err != nil {
+				return err
+			}
+			blocks = nil
+		}
+	}
+	return nil
+}
+
+func (d *Disk) block(n page.Number, h page.Hash, content []byte) store.Block {
+	switch h {
+	case d.image.Hash(n):
+		return store.Block{Number: n, Hash: page.Absent}
+	case page.Zero:
+		return store.Block{Number: n, Hash: page.Zero}
+	}
+	return store.Pack(n, h, content)
+}
+
+func (d *Disk) write(ctx context.Context, first page.Number, buf []byte) error {
+	for part := range slices.Chunk(buf, maxWrite*page.Size) {
+		if err := d.writeSome(ctx, first, part); err != nil {
+			return err
+		}
+		first += maxWrite
+	}
+	return nil
+}
+
+func (d *Disk) writeSome(ctx context.Context, first page.Number, buf []byte) error {
+	if err := d.room.Acquire(ctx, int64(len(buf))); err != nil {
+		return err
+	}
+	defer d.room.Release(int64(len(buf)))
+	return d.commit(len(buf)/page.Size, partBlocks, func(from, to int) []store.Block {
+		blocks := make([]store.Block, 0, to-from)
+		for i := from; i < to; i++ {
+			blocks = append(blocks, d.block(first+page.Number(i), page.Sum(page.At(buf, i)), page.At(buf, i)))
+		}
+		detach(blocks)
+		return blocks
+	})
+}
+
+// detach copies the blocks that were not compressed out of the request's buffer. A slow peer is sent them after it is gone.
+func detach(blocks []store.Block) {
+	var raw [][]byte
+	for _, b := range blocks {
+		if len(b.Data) == page.Size {
+			raw = append(raw, b.Data)
+		}
+	}
+	copies := bytes.Join(raw, nil)
+	for i, b := range blocks {
+		if len(b.Data) == page.Size {
+			blocks[i].Data, copies = page.At(copies, 0), copies[page.Size:]
+		}
+	}
+}
+
+// commit writes count blocks in parts of the given size, each as soon as it is made, so that hashing, sending and storing
+// overlap. It cannot be cancelled, since the range must stay locked until every part is acknowledged or never can be.
+func (d *Disk) commit(count, size int, part func(from, to int) []store.Block) (err error) {
+	epoch, parts := d.user.Epoch(), max((count+size-1)/size, 1)
+	unsent, answers := parts, make(chan error, parts)
+	_ = parallel.Chunks(count, size, func(from, to int) error {
+		blocks := part(from, to)
+		d.site.Do(func() {
+			unsent--
+			d.site.Agent.Write(d.name, epoch, blocks, unsent > 0, func(err error) { answers <- err })
+		})
+		return nil
+	})
+	for range parts {
+		select {
+		case answer := <-answers:
+			err = cmp.Or(err, answer)
+		case <-d.site.Stopped():
+			return disconnect(loop.ErrStopped)
+		}
+	}
+	return disconnect(err)
+}
+
+func (d *Disk) replica(ctx context.Context) (*replica.Replica, error) {
+	epoch := d.user.Epoch()
+	r, err := loop.Await(ctx, d.site.Real, func(done func(*replica.Replica, error)) { d.site.Agent.Readable(d.name, epoch, d.user.Guest, done) })
+	return r, disconnect(err)
+}
+
+func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
+	r, err := d.replica(ctx)
+	if err != nil {
+		return err
+	}
+	var hashes []page.Hash
+	err = d.site.ReadReplica(ctx, r, func(s *store.Store) (err error) {
+		hashes, err = s.Read(first, buf)
+		return err
+	})
+	if err != nil {
+		return disconnect(err)
+	}
+	for from := 0; from < len(hashes); from++ {
+		to := from
+		for to < len(hashes) && hashes[to] == page.Absent {
+			to++
+		}
+		if to > from {
+			if err := d.readImage(ctx, first+page.Number(from), buf[from*page.Size:to*page.Size]); err != nil {
+				return err
+			}
+			from = to
+		}
+	}
+	return nil
+}
+
+func (d *Disk) readImage(ctx context.Context, first page.Number, buf []byte) error {
+	err := d.image.Read(first, buf)
+	if _, corrupt := errors.AsType[*image.CorruptError](err); !corrupt {
+		return err
+	}
+	if _, err := d.depot.Image(ctx, d.spec.Layers); err != nil {
+		return err
+	}
+	return d.image.Read(first, buf)
+}
+
+// disconnect marks the errors after which a request should be made again, of whichever daemon then owns the disk.
+func disconnect(err error) error {
+	if errors.Is(err, replica.ErrFenced) || errors.Is(err, loop.ErrStopped) || errors.Is(err, store.ErrClosed) {
+		return fmt.Errorf("%w: %w", nbd.ErrDisconnect, err)
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+)
+
+// The bounds on what strangers can make a node do. Handshakes take at most one core, and hold up no client that has a link.
+const (
+	maxHellos   = 256  // waiting for that core
+	maxUnproven = 4096 // links that are not open; the oldest gives way
+	maxEntering = 1024 // tokens being checked
+	maxEach     = 32   // of those, from one IP address
+	maxLinks    = 32 << 10
+)
+
+type hello struct {
+	datagram []byte
+	from     netip.AddrPort
+}
+
+// read runs until the socket is closed.
+func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
+	buffer := make([]byte, access.MaxDatagram+1)
+	for {
+		n, from, err := g.cfg.Socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read clients' datagrams: %w", err)
+		}
+		switch kind, id := access.Peek(buffer[:n]); kind {
+		case access.Probe:
+			g.write(access.Note(access.Echo, id), from)
+		case access.Hello:
+			select {
+			case hellos <- hello{bytes.Clone(buffer[:n]), from}:
+			default:
+			}
+		case access.Sealed:
+			if l := g.link(id); l == nil || l.address != from {
+				g.write(access.Note(access.Stranger, id), from)
+			} else if m, err := l.Open(buffer[:n]); err == nil {
+				g.hear(ctx, l, m)
+			}
+		}
+	}
+}
+
+func (g *Gateway) write(datagram []byte, to netip.AddrPort) {
+	_, _ = g.cfg.Socket.WriteToUDPAddrPort(datagram, to) // a failure is one more lost packet
+}
+
+func (g *Gateway) tell(l *link, m access.Message) { g.write(l.Seal(m), l.address) }
+
+// welcome answers handshakes until ctx ends.
+func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
+	secret, public := g.cfg.Identity.GatewaySecret(), g.cfg.Identity.DatagramKey()
+	for {
+		select {
+		case h := <-hellos:
+			keys, welcome, err := access.Answer(secret, public[:], access.ID(rand.Uint64()), h.datagram)
+			if err == nil && g.add(&link{Link: keys, address: h.from, heard: time.Now()}) {
+				g.write(welcome, h.from)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gateway) add(l *link) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	place := &g.newest[g.made%maxUnproven]
+	if old := g.links[*place]; old != nil && old.stage != open {
+		delete(g.links, *place)
+	}
+	if len(g.links) >= maxLinks {
+		return false
+	}
+	g.links[l.ID], *place = l, l.ID
+	g.made++
+	return true
+}
+
+// hear acts on a client's message.
+func (g *Gateway) hear(ctx context.Context, l *link, m access.Message) {
+	g.mu.Lock()
+	stage, refusal, from := l.stage, l.refusal, l.address.Addr()
+	if stage == open {
+		l.heard = time.Now()
+	}
+	begin := stage == unproven && m.Verb == access.Login && g.entered < maxEntering && g.enteredBy[from] < maxEach
+	if begin {
+		l.stage, l.desktop = entering, m.Name
+		g.entered++
+		g.enteredBy[from]++
+	}
+	g.mu.Unlock()
+	switch {
+	case begin:
+		token := string(m.Body)
+		g.errands.Go(func() { g.enter(ctx, l, token) })
+	case stage == entering:
+		g.tell(l, access.Message{Verb: access.Pending})
+	case stage == over:
+		g.tell(l, refusal)
+	case stage == open && m.Verb == access.Login:
+		g.tell(l, access.Message{Verb: access.Granted})
+	case stage == open && m.Verb == access.Carry:
+		g.passIn(ctx, l, m.Body)
+	}
+}
+
+// enter checks a client's token, and finds its desktop. One that cannot be found now is looked for again.
+func (g *Gateway) enter(ctx context.Context, l *link, token string) {
+	id, err := g.cfg.Admit(ctx, token, l.desktop)
+	var host cluster.Node
+	if err == nil {
+		host, _ = g.cfg.Find(ctx, l.desktop)
+	}
+	g.mu.Lock()
+	g.entered--
+	if g.enteredBy[l.address.Addr()]--; g.enteredBy[l.address.Addr()] == 0 {
+		delete(g.enteredBy, l.address.Addr())
+	}
+	if l.stage = unproven; err == nil {
+		l.stage, l.token, l.host, l.heard = open, id, host, time.Now()
+	}
+	desktop := l.desktop
+	g.mu.Unlock()
+	switch {
+	case err == nil:
+		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id, "from", l.address)
+		g.tell(l, access.Message{Verb: access.Granted})
+	case !errors.Is(err, ErrUndecided):
+		g.cut(l.ID, desktop, access.Refusal(err))
+	}
+}

@@ -1,0 +1,150 @@
+// Package gateway carries users' packets between their clients and their desktops.
+//
+// Every node plays two parts. As a gateway, it lets clients in and passes their packets to the node that
+// runs their desktop. As a host, it passes packets in and out of its own guests. It reads only their headers, and
+// repeats none: the connection is between the two ends, in package session. So all that a node keeps here
+// may be lost at any time.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+)
+
+const (
+	// checkEvery is how often a token in use is checked again, at its gateway and at its desktop's host.
+	checkEvery = 500 * time.Millisecond
+
+	socketBuffer = 4 << 20
+
+	// wireOverhead is what IP, UDP and package wan add to a message.
+	wireOverhead = 84
+)
+
+// ErrUndecided is how Config.Admit says that the token could not be checked. The client tries again.
+var ErrUndecided = errors.New("the token cannot be checked now")
+
+// Config is what a Gateway needs. Every field is required, and every function is called from many goroutines.
+type Config struct {
+	Identity *pki.Identity
+	Socket   *net.UDPConn // for clients
+	Log      *slog.Logger
+
+	// Send passes a message to another node's Receive, or drops it. It does not wait.
+	Send func(to cluster.Node, payload []byte)
+
+	// Uplink reports whether a message for a desktop or its user, of this size on the wire, may go to another site.
+	// Now and then it also advises a rate for them, in bytes a second.
+	Uplink func(desktop string, to cluster.Node, size int) (admitted bool, advice int64)
+
+	// Admit says why a token does not open a desktop, in words for its bearer, if it does not.
+	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, error)
+
+	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others.
+	Check func(desktop string, token pki.TokenID) error
+
+	// Find returns the node that runs a desktop.
+	Find func(ctx context.Context, desktop string) (cluster.Node, error)
+}
+
+// A Gateway is one node's part. Its methods are safe for concurrent use.
+type Gateway struct {
+	cfg     Config
+	self    cluster.Node
+	errands sync.WaitGroup // started only by the reader of the socket
+	host    host
+
+	mu        sync.Mutex // guards links, and the fields of each that say so
+	links     map[access.ID]*link
+	newest    [maxUnproven]access.ID // the latest links to be made, in a ring
+	made      int
+	entered   int // links whose token is being checked
+	enteredBy map[netip.Addr]int
+}
+
+// Listen opens a socket for Config.
+func Listen(address string) (*net.UDPConn, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := conn.(*net.UDPConn)
+	if err := errors.Join(socket.SetReadBuffer(socketBuffer), socket.SetWriteBuffer(socketBuffer)); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
+// New returns a Gateway, which serves as a host at once and takes clients while it runs.
+func New(cfg Config) *Gateway {
+	return &Gateway{cfg: cfg, self: cfg.Identity.Node(), links: map[access.ID]*link{}, enteredBy: map[netip.Addr]int{}, host: newHost()}
+}
+
+// Run takes clients until ctx ends, which is no error. It closes the socket.
+func (g *Gateway) Run(ctx context.Context) error {
+	defer g.errands.Wait()
+	group, ctx := errgroup.WithContext(ctx)
+	hellos := make(chan hello, maxHellos)
+	group.Go(func() error { return g.read(ctx, hellos) })
+	group.Go(func() error {
+		g.welcome(ctx, hellos)
+		return nil
+	})
+	for tick := time.Tick(checkEvery); ctx.Err() == nil; {
+		select {
+		case <-tick:
+			g.host.forget()
+			g.sweep()
+		case <-ctx.Done():
+		}
+	}
+	return errors.Join(g.cfg.Socket.Close(), group.Wait())
+}
+
+// Receive acts on a message from another node's Gateway.
+func (g *Gateway) Receive(from cluster.Node, payload []byte) {
+	if m, err := decodeRelay(payload); err == nil {
+		g.dispatch(from, m)
+	}
+}
+
+func (g *Gateway) dispatch(from cluster.Node, m relay) {
+	switch m.kind {
+	case input:
+		m.gateway = from
+		g.deliver(m)
+	case copied:
+		g.deliver(m)
+	case output:
+		g.passOut(from, m)
+	case refused:
+		g.cut(m.link, m.desktop, access.Message{Verb: m.verb, Body: m.body})
+	}
+}
+
+// send must be called with no lock held. It returns a rate for the message's author to keep to, or zero.
+func (g *Gateway) send(to cluster.Node, m relay) (advice int64) {
+	if to == g.self {
+		g.dispatch(to, m)
+		return 0
+	}
+	payload, admitted := m.encode(), true
+	if to.Site() != g.self.Site() {
+		admitted, advice = g.cfg.Uplink(m.desktop, to, len(payload)+wireOverhead)
+	}
+	if admitted {
+		g.cfg.Send(to, payload)
+	}
+	return advice
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/port"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+)
+
+// A host is the part of a node that serves its own guests.
+type host struct {
+	mu sync.Mutex
+
+	// guests holds each desktop's processes, in slices that are never changed. Beside the one that
+	// runs there may be one that is held for a move, and one that has retired. Each knows which it is.
+	guests map[string][]guest.Guest
+
+	heirs  map[string]cluster.Node
+	passed map[pass]bool // since the last sweep
+}
+
+type pass struct {
+	desktop string
+	token   pki.TokenID
+}
+
+func newHost() host {
+	return host{guests: map[string][]guest.Guest{}, heirs: map[string]cluster.Node{}, passed: map[pass]bool{}}
+}
+
+func (h *host) forget() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	clear(h.passed)
+}
+
+func (h *host) edit(f func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f()
+}
+
+// Carry passes packets to and from a guest, and returns once that has been closed.
+func (g *Gateway) Carry(machine guest.Guest) {
+	h, name := &g.host, machine.Config().Desktop
+	h.edit(func() { h.guests[name] = append(slices.Clip(h.guests[name]), machine) })
+	defer h.edit(func() {
+		if h.guests[name] = slices.DeleteFunc(slices.Clone(h.guests[name]), func(m guest.Guest) bool { return m == machine }); len(h.guests[name]) == 0 {
+			delete(h.guests, name)
+		}
+	})
+	var buffer [port.BufferSize]byte
+	for {
+		route, packet, err := machine.Port().Receive(&buffer)
+		if err != nil {
+			return
+		}
+		if link, gateway, ok := decodeRoute(route); ok {
+			if rate := g.send(gateway, relay{kind: output, link: link, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
+				machine.Port().Send(route, session.Advise(packet, rate))
+			}
+		}
+	}
+}
+
+// Leaving names the node to which this one is trying to hand a desktop, or with an empty name, says that there is none.
+// While the desktop is paused, that node gets its input too, and so has it the moment that it may run.
+func (g *Gateway) Leaving(desktop string, heir cluster.Node) {
+	g.host.edit(func() {
+		if heir == "" {
+			delete(g.host.heirs, desktop)
+		} else {
+			g.host.heirs[desktop] = heir
+		}
+	})
+}
+
+// deliver passes a client's packet to its desktop's processes here.
+func (g *Gateway) deliver(m relay) {
+	h, key := &g.host, pass{m.desktop, m.token}
+	h.mu.Lock()
+	guests, heir, passed := h.guests[m.desktop], h.heirs[m.desktop], h.passed[key]
+	h.mu.Unlock()
+	if len(guests) == 0 {
+		return
+	}
+	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
+	if !passed {
+		if err := g.cfg.Check(m.desktop, m.token); err != nil {
+			refusal := access.Refusal(err)
+			g.send(m.gateway, relay{kind: refused, link: m.link, desktop: m.desktop, verb: refusal.Verb, body: refusal.Body})
+			return
+		}
+		h.edit(func() { h.passed[key] = true })
+	}
+	route := encodeRoute(m.link, m.gateway)
+	for _, machine := range guests {
+		machine.Port().Send(route, m.body)
+	}
+	if heir != "" && m.kind == input && !slices.ContainsFunc(guests, func(m guest.Guest) bool { return !m.Paused() }) {
+		m.kind = copied
+		g.send(heir, m)
+	}
+}

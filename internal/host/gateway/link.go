@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+)
+
+const (
+	// linkTimeout is the silence after which a link is forgotten. A live client speaks every second.
+	linkTimeout = 15 * time.Second
+
+	// A desktop that has answered none of lookAfterPackets for lookAfter is looked for, and its client told that the
+	// gateway is not at fault. That is only for crashes and the like: a desktop that has moved says so itself.
+	lookAfter        = 150 * time.Millisecond
+	lookAfterPackets = 3
+)
+
+type stage uint8
+
+const (
+	unproven stage = iota
+	entering
+	open
+	over
+)
+
+// A link is a client at one address.
+type link struct {
+	*access.Link
+	address netip.AddrPort
+
+	// Gateway.mu guards the rest. Once the link is open, desktop and token do not change.
+	stage   stage
+	heard   time.Time // when it was made, or last used while open
+	desktop string
+	token   pki.TokenID
+	refusal access.Message // once it is over
+
+	host       cluster.Node  // where packets go; empty if unknown
+	epoch      cluster.Epoch // the highest that the desktop has been heard in
+	unanswered int           // packets since then
+	asking     time.Time     // when the first of those came, or the client was last told to wait
+	looking    bool
+}
+
+func (g *Gateway) link(id access.ID) *link {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.links[id]
+}
+
+// Clients returns how many clients have been let in and are still heard from.
+func (g *Gateway) Clients() (n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, l := range g.links {
+		if l.stage == open {
+			n++
+		}
+	}
+	return n
+}
+
+// passIn sends a client's packet toward its desktop.
+func (g *Gateway) passIn(ctx context.Context, l *link, packet []byte) {
+	g.mu.Lock()
+	if l.unanswered++; l.unanswered == 1 {
+		l.asking = l.heard
+	}
+	host, late := l.host, l.unanswered >= lookAfterPackets && l.heard.Sub(l.asking) >= lookAfter
+	if late {
+		l.asking = l.heard
+	}
+	if late && !l.looking {
+		l.looking = true
+		kept := bytes.Clone(packet)
+		g.errands.Go(func() { g.look(ctx, l, kept) })
+	}
+	g.mu.Unlock()
+	if host != "" {
+		g.forward(l, host, packet)
+	}
+	if late {
+		g.tell(l, access.Message{Verb: access.Pending})
+	}
+}
+
+func (g *Gateway) forward(l *link, host cluster.Node, packet []byte) {
+	if rate := g.send(host, relay{kind: input, link: l.ID, desktop: l.desktop, token: l.token, body: packet}); rate > 0 {
+		g.tell(l, access.Message{Verb: access.Carry, Body: session.Advise(packet, rate)})
+	}
+}
+
+// look asks the directory where a silent desktop is. A word from the desktop itself meanwhile is worth more.
+// A new host is sent the packet at once, since the client's next may be a second away.
+func (g *Gateway) look(ctx context.Context, l *link, packet []byte) {
+	host, err := g.cfg.Find(ctx, l.desktop)
+	g.mu.Lock()
+	moved := err == nil && l.unanswered >= lookAfterPackets && host != l.host
+	if l.looking = false; moved {
+		l.host = host
+	}
+	g.mu.Unlock()
+	if moved {
+		g.forward(l, host, packet)
+	}
+}
+
+// passOut sends a desktop's packet to its client, unless the desktop has been heard from in a later epoch.
+func (g *Gateway) passOut(from cluster.Node, m relay) {
+	g.mu.Lock()
+	l := g.links[m.link]
+	current := l != nil && l.stage == open && l.desktop == m.desktop && m.epoch >= l.epoch
+	if current {
+		l.host, l.epoch, l.unanswered = from, m.epoch, 0
+	}
+	g.mu.Unlock()
+	if current {
+		g.tell(l, access.Message{Verb: access.Carry, Name: string(from), Body: m.body})
+	}
+}
+
+// cut ends a link. It is kept for a while, to repeat why.
+func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
+	g.mu.Lock()
+	l := g.links[id]
+	if l == nil || l.desktop != desktop || l.stage == over {
+		g.mu.Unlock()
+		return
+	}
+	wasOpen := l.stage == open
+	l.stage, l.refusal = over, refusal
+	g.mu.Unlock()
+	if wasOpen {
+		g.cfg.Log.Info("cut a client off", "desktop", desktop, "token", l.token, "reason", refusal.Err())
+	}
+	g.tell(l, refusal)
+}
+
+// sweep forgets the links that are silent, and cuts those whose tokens have ended.
+func (g *Gateway) sweep() {
+	var live []*link
+	g.mu.Lock()
+	for id, l := range g.links {
+		if time.Since(l.heard) > linkTimeout {
+			delete(g.links, id)
+		} else if l.stage == open {
+			live = append(live, l)
+		}
+	}
+	g.mu.Unlock()
+	for _, l := range live {
+		if err := g.cfg.Check(l.desktop, l.token); err != nil {
+			g.cut(l.ID, l.desktop, access.Refusal(err))
+		}
+	}
+}

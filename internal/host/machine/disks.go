@@ -1,0 +1,117 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/host/disk"
+)
+
+// ErrDiskInUse refuses an outside client the disk of a guest that uses it.
+var ErrDiskInUse = errors.New("is running and uses its disk, which a second writer would corrupt; stop it first")
+
+// Disks serves desktops' disks over NBD, to their guests and to outside clients.
+type Disks struct {
+	pool  *Pool
+	site  *site.Handle
+	depot *depot.Depot
+
+	mu    sync.Mutex
+	users map[string]*connection // by guest ID, or by a slash and the desktop's name
+}
+
+type connection struct {
+	cancel context.CancelFunc
+	ended  chan struct{}
+}
+
+// NewDisks returns a server for the disks of the pool's guests.
+func NewDisks(pool *Pool, h *site.Handle, layers *depot.Depot) *Disks {
+	return &Disks{pool: pool, site: h, depot: layers, users: map[string]*connection{}}
+}
+
+// Serve answers guests, each of which asks for its ID as the export, until ctx ends.
+func (d *Disks) Serve(ctx context.Context, listener net.Listener) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil // closing the listener is how it is stopped
+		} else if err != nil {
+			return fmt.Errorf("accept a guest's disk connection: %w", err)
+		}
+		connections.Go(func() { _ = d.serve(ctx, conn, d.openForGuest) }) // the guest dials again
+	}
+}
+
+func (d *Disks) openForGuest(ctx context.Context, id string) (string, *disk.Disk, error) {
+	m := d.pool.find(id)
+	if m == nil {
+		return "", nil, nbd.ErrDisconnect
+	}
+	record, err := d.site.Until(ctx, m.Config().Desktop, func(r *ledger.Desktop) bool { return r.Spec.DiskBytes > 0 })
+	if err != nil {
+		return "", nil, err
+	}
+	device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: m.Epoch, Guest: true})
+	return id, device, err
+}
+
+// Attach serves the disk of a desktop that this node hosts to an outside client, until the desktop's epoch ends.
+// Starting a desktop ends its epoch, so the client never shares the disk with a guest.
+func (d *Disks) Attach(ctx context.Context, name string, conn net.Conn) error {
+	var epoch cluster.Epoch
+	var record *ledger.Desktop
+	d.site.Do(func() { epoch, record = d.site.Agent.Hosting(name).Epoch, d.site.Agent.State().Desktop(name) })
+	if epoch == 0 {
+		return fmt.Errorf("desktop %s is %w", name, ledger.ErrNotHere)
+	}
+	if !record.Stopped && d.pool.usesDisk(name, record.Spec) {
+		return fmt.Errorf("desktop %s %w", name, ErrDiskInUse)
+	}
+	return d.serve(ctx, conn, func(ctx context.Context, _ string) (string, *disk.Disk, error) {
+		device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: func() cluster.Epoch { return epoch }})
+		return "/" + name, device, err
+	})
+}
+
+// serve answers one connection. It first ends the same user's last, so that an old write cannot land on a newer one.
+func (d *Disks) serve(ctx context.Context, conn net.Conn, open func(ctx context.Context, export string) (user string, _ *disk.Disk, _ error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &connection{cancel, make(chan struct{})}
+	defer close(c.ended)
+	var claimed string
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.users[claimed] == c {
+			delete(d.users, claimed)
+		}
+	}()
+	return nbd.Serve(ctx, conn, func(export string) (nbd.Device, error) {
+		user, device, err := open(ctx, export)
+		if err != nil {
+			return nil, err
+		}
+		d.mu.Lock()
+		last := d.users[user]
+		d.users[user], claimed = c, user
+		d.mu.Unlock()
+		if last != nil && last != c {
+			last.cancel()
+			<-last.ended
+		}
+		return device, nil
+	})
+}

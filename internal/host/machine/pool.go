@@ -1,0 +1,132 @@
+package machine
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// A Pool is all the guests of a node.
+type Pool struct {
+	drivers map[string]guest.Driver
+	log     *slog.Logger
+	exited  func(desktop string)
+	carry   func(guest.Guest)
+
+	closing  chan struct{}
+	watchers sync.WaitGroup
+
+	mu       sync.Mutex
+	machines map[string]*Machine // by guest ID
+}
+
+// NewPool returns an empty pool. It calls exited, from any goroutine, when a desktop's process has ended.
+// It calls carry with each guest in a goroutine of its own, which must end once the guest is closed.
+func NewPool(drivers map[string]guest.Driver, log *slog.Logger, exited func(desktop string), carry func(guest.Guest)) *Pool {
+	return &Pool{drivers: drivers, log: log, exited: exited, carry: carry, closing: make(chan struct{}), machines: map[string]*Machine{}}
+}
+
+// Adopt takes in the guests that an earlier daemon left.
+func (p *Pool) Adopt(ctx context.Context) ([]guest.Control, error) {
+	var adopted []guest.Control
+	for kind, driver := range p.drivers {
+		guests, err := driver.Adopt(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("adopt %s guests: %w", kind, err)
+		}
+		for _, g := range guests {
+			adopted = append(adopted, p.add(g))
+		}
+	}
+	return adopted, nil
+}
+
+// Check says why this node cannot run a desktop, if it cannot.
+func (p *Pool) Check(name string, spec ledger.Spec) error {
+	driver, err := p.driver(spec)
+	if err != nil {
+		return err
+	}
+	return driver.Check(configOf(name, spec))
+}
+
+func (p *Pool) driver(spec ledger.Spec) (guest.Driver, error) {
+	if driver, ok := p.drivers[spec.Guest]; ok {
+		return driver, nil
+	}
+	return nil, fmt.Errorf("this node cannot run guests of kind %q", spec.Guest)
+}
+
+// Create starts a paused, empty guest for a desktop to boot in. It lasts until it is killed or retired.
+func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
+	return p.create(ctx, name, spec, false)
+}
+
+// Receive is Create for a desktop whose memory is coming from another node.
+func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
+	return p.create(ctx, name, spec, true)
+}
+
+func (p *Pool) create(ctx context.Context, name string, spec ledger.Spec, arriving bool) (*Machine, error) {
+	driver, err := p.driver(spec)
+	if err != nil {
+		return nil, err
+	}
+	c := configOf(name, spec)
+	c.ID, c.Arriving = strings.ToLower(rand.Text()[:16]), arriving
+	g, err := driver.Create(ctx, c)
+	if err != nil {
+		return nil, fmt.Errorf("start a process for desktop %s: %w", name, err)
+	}
+	return p.add(g), nil
+}
+
+func (p *Pool) usesDisk(name string, spec ledger.Spec) bool {
+	driver, known := p.drivers[spec.Guest]
+	return !known || driver.UsesDisk(configOf(name, spec))
+}
+
+func configOf(name string, spec ledger.Spec) guest.Config {
+	return guest.Config{Desktop: name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Args: spec.Args}
+}
+
+func (p *Pool) add(g guest.Guest) *Machine {
+	m, c := &Machine{Guest: g}, g.Config()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines[c.ID] = m
+	p.watchers.Go(func() { p.carry(g) })
+	p.watchers.Go(func() {
+		select {
+		case <-g.Done():
+			p.exited(c.Desktop)
+		case <-p.closing:
+		}
+		p.mu.Lock()
+		delete(p.machines, c.ID)
+		p.mu.Unlock()
+		m.holders.Lock() // for good
+		if err := g.Close(); err != nil {
+			p.log.Warn("cannot clear up after a desktop's process", "desktop", c.Desktop, "error", err)
+		}
+	})
+	return m
+}
+
+func (p *Pool) find(id string) *Machine {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.machines[id]
+}
+
+// Close lets go of the guests, which live on for the next daemon.
+func (p *Pool) Close() {
+	close(p.closing)
+	p.watchers.Wait()
+}

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"archive/zip"
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// Each archive in storedDir holds the data folders of threeSites, as some release left them when its power failed.
+// An archive is never changed or removed, and neither is what storedDisk returns.
+const storedDir = "testdata/stored"
+
+var recordAs = flag.String("record-formats", "", "write this release's archive to "+storedDir+", under the given `name`")
+
+// storedDisk returns the content of the archives' image, and of their desktop's disk.
+func storedDisk() (image, disk []byte) {
+	source := rand.NewChaCha8([32]byte{})
+	image = make([]byte, 64*page.Size)
+	_, _ = source.Read(image[:2*page.Size])
+	copy(image[2*page.Size:], strings.Repeat("a layer's text ", 1000))
+	disk = slices.Clone(image)
+	clear(disk[:page.Size])
+	_, _ = source.Read(disk[5*page.Size : 7*page.Size])
+	copy(disk[20*page.Size+100:], strings.Repeat("an overlay's text ", 1000))
+	return image, disk
+}
+
+func recordFormats(t *testing.T, file string) {
+	const entries = 2100 // more than a ledger keeps without a snapshot
+	require.NoFileExists(t, file)
+	w := emptyWorld(t)
+	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
+	image, content := storedDisk()
+	w.must("image", "import", w.write("stored.raw", image), "--name", "stored", "--site", "south")
+	w.must("desktop", "create", "alice", "--image", "stored", "--site", "south", "--memory", "64KiB", "--workload", "off", "--user", "ann")
+	disk := w.desktop("alice").open(content)
+	for n := range len(content) / page.Size {
+		if block := page.At(content, n); !slices.Equal(block, page.At(image, n)) {
+			require.NoError(t, disk.device.WriteAt(w.soon(), block, int64(n)*page.Size))
+		}
+	}
+	move(disk.desktop, north)
+	w.must("node", "drain", string(w.others(cluster.Node(disk.show().GetHost()))[0]))
+	for range entries {
+		_, err := w.Client("north/1").SetUplink(t.Context(), &apiv1.SetUplinkRequest{Mbit: new(60.0)})
+		require.NoError(t, err)
+	}
+	w.must("desktop", "pin", "alice", "--reason", "after the snapshot")
+	w.hit(w.StopDaemon, w.Nodes(south)...) // which writes the standby out
+	w.hit(w.Kill, slices.Concat(w.Nodes(north), w.Nodes(west))...)
+
+	out, err := os.Create(file)
+	require.NoError(t, err)
+	defer out.Close()
+	all := filepath.Join(w.dir, "all")
+	for node, settings := range w.nodes {
+		require.NoError(t, os.CopyFS(filepath.Join(all, string(node)), os.DirFS(settings.DataDir)))
+	}
+	archive := zip.NewWriter(out)
+	require.NoError(t, archive.AddFS(os.DirFS(all)))
+	require.NoError(t, archive.Close())
+}
+
+func TestEveryStoredFormatStillOpens(t *testing.T) {
+	if *recordAs != "" {
+		require.True(t, t.Run("record", func(t *testing.T) { recordFormats(t, filepath.Join(storedDir, *recordAs+".zip")) }))
+	}
+	archives, err := filepath.Glob(filepath.Join(storedDir, "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, file := range archives {
+		t.Run(filepath.Base(file), func(t *testing.T) { openStored(t, file) })
+	}
+}
+
+func openStored(t *testing.T, file string) {
+	takeTurn(t)
+	archive, err := zip.OpenReader(file)
+	require.NoError(t, err)
+	defer archive.Close()
+	w := emptyWorld(t)
+	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
+	boot := w.hit(w.Kill, w.Nodes("")...)
+	for node, settings := range w.nodes {
+		data, err := fs.Sub(archive, string(node))
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(settings.DataDir))
+		require.NoError(t, os.CopyFS(settings.DataDir, data))
+	}
+	image, content := storedDisk()
+	var overlays, memories int
+	for _, node := range w.Nodes("") {
+		for _, dir := range w.list(node, "desktops") {
+			overlays += min(w.storedPages(filepath.Join(dir, "disk"), len(image)), 1)
+		}
+		for _, dir := range w.list(node, "standbys") {
+			memories += min(w.storedPages(dir, 64<<10), 1)
+		}
+	}
+	require.Equal(t, 6, overlays, "three replicas, and three of the standby")
+	require.Positive(t, memories)
+	boot()
+	w.whole()
+
+	d := w.desktop("alice")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, d.show().GetState())
+	})
+	shown := d.show()
+	require.Equal(t, []string{"north", "ann", "after the snapshot"}, []string{shown.GetSite(), shown.GetUser(), shown.GetPin().GetReason()})
+	require.Equal(t, arrived, shown.GetMoves()[0].GetState())
+	require.Regexp(t, `Mbit/s +60`, w.must("site", "uplink", "north"))
+	require.Contains(t, w.must("status"), "drained")
+	require.Contains(t, w.must("image", "list"), "stored")
+	disk := d.open(content)
+	disk.compare()
+
+	w.must("desktop", "stop", "alice")
+	f := decode(w.on(desk), new(apiv1.ForecastMoveResponse), "move", "alice", "south", "--dry-run")
+	require.Positive(t, f.GetStateBytes())
+	require.Zero(t, f.GetLackingBytes(), "the standby has the whole disk")
+	w.must("desktop", "start", "alice")
+	move(d, south)
+	disk.compare()
+	for _, node := range w.Nodes("") {
+		require.NotRegexp(t, "damaged|corrupt|level=ERROR", w.log(node), "a copy that is mended from another was not opened")
+	}
+}
+
+// storedPages reads all that a store holds, which checks it, and returns how many pages that is.
+func (w *world) storedPages(dir string, size int) int {
+	s, err := store.Open(vfs.OS, dir, size/page.Size)
+	require.NoError(w.t, err)
+	defer s.Close()
+	hashes, err := s.Read(0, make([]byte, size))
+	require.NoError(w.t, err)
+	return len(slices.DeleteFunc(hashes, func(h page.Hash) bool { return h == page.Absent }))
+}

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+func TestAFullSiteRefusesAndStillFailsANodeOver(t *testing.T) {
+	const room = 3 // desktops on a node
+	sites := threeSites()
+	sites[0].Memory = room * mib
+	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true, FailoverAfter: failoverAfter})
+	for i := range 2 * room {
+		w.idle(fmt.Sprint("d", i))
+	}
+	const reason = "site north is full.*fail a node over"
+	create := []string{"desktop", "create", "late", "--image", "base", "--memory", "1MiB", "--workload", "off", "--site"}
+	require.Regexp(t, reason, w.fails(refused, append(create, string(north))...))
+	w.importBase(south)
+	w.must(append(create, string(south))...)
+	late := w.desktop("late")
+	require.Regexp(t, reason, late.ends(request(late, north), apiv1.MoveState_MOVE_STATE_REFUSED).GetReason())
+	inside := w.desktop("d0")
+	other := w.others(cluster.Node(inside.show().GetHost()))[0]
+	require.Regexp(t, reason, inside.ends(request(inside, other), apiv1.MoveState_MOVE_STATE_REFUSED).GetReason())
+
+	revive := w.hit(w.Kill, "north/1")
+	w.eventually(func(c *assert.CollectT) {
+		list, err := w.api.ListDesktops(w.soon(), &apiv1.ListDesktopsRequest{Site: string(north)})
+		require.NoError(c, err)
+		running := map[string]int{}
+		for _, d := range list.GetDesktops() {
+			if d.GetState() == apiv1.DesktopState_DESKTOP_STATE_RUNNING {
+				running[d.GetHost()]++
+			}
+		}
+		require.Equal(c, map[string]int{"north/2": room, "north/3": room}, running)
+	})
+	revive()
+	w.whole()
+	w.must("desktop", "stop", "d0")
+	move(late, north)
+}

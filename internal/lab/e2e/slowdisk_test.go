@@ -1,0 +1,100 @@
+//go:build external
+
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/check"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+// slowSyncs slows the disks of a site. It is a fault on no node, so it excuses no stop.
+func (w *world) slowSyncs(site cluster.Site, takes time.Duration) (heals []heal) {
+	for _, node := range w.Nodes(site) {
+		heals = append(heals, w.strike(check.Fault{}, func() (testbed.Undo, error) { return w.syncs(takes.String())(node) }))
+	}
+	return heals
+}
+
+// farApart returns a world whose sites have the longest round trip for which the freeze is promised.
+func farApart(t *testing.T) *world {
+	options := shaped(100)
+	for i := range options.Sites {
+		options.Sites[i].Link.Delay = 20 * time.Millisecond
+	}
+	return newWorld(t, options)
+}
+
+func TestTheFreezeHoldsWithTheSlowestSyncsAndPathThatArePromised(t *testing.T) {
+	w := farApart(t)
+	d := w.boot("alice", light())
+	w.slowSyncs(north, 50*time.Millisecond)
+	w.slowSyncs(south, 50*time.Millisecond)
+	for range 3 {
+		move(d, south)
+		move(d, north)
+	}
+	require.Equal(t, 6, d.judge().CutoversCompared)
+}
+
+func TestTheFreezeHoldsThroughAFaultWithTheSlowestSyncsAndPath(t *testing.T) {
+	for _, fault := range nodeFaults() {
+		if fault.name != "cut destination" && fault.name != "kill peer" {
+			continue
+		}
+		t.Run(fault.name, func(t *testing.T) {
+			w := farApart(t)
+			for _, name := range []string{"send Ready", "send Release", "send Open"} {
+				w.each(name, func(w *world) {
+					w.slowSyncs(north, 50*time.Millisecond)
+					w.slowSyncs(south, 50*time.Millisecond)
+					w.cutOver(name, detours[0], fault)
+				})
+			}
+		})
+	}
+}
+
+func TestADestinationWithSlowDisksCostsAttemptsAndNoLongFreeze(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d := w.boot("alice", light())
+	var heals []heal
+	trap := d.trap("received Prepared", nil, func(step) { heals = w.slowSyncs(south, 300*time.Millisecond) })
+	id := request(d, south)
+	w.sprung(trap)
+	<-time.After(faultLength)
+	require.Equal(t, north, d.host().Site())
+	for _, heal := range heals {
+		heal()
+	}
+	d.ends(id, arrived)
+	require.Empty(t, d.judge().Outages)
+}
+
+func TestAFailedSyncLosesNothingAndIsRepaired(t *testing.T) {
+	w := impatient(t, 3)
+	for name, victim := range map[string]func(*desktop) cluster.Node{
+		"host": (*desktop).host,
+		"peer": func(d *desktop) cluster.Node { return d.others(d.host())[0] },
+	} {
+		w.each(name, func(w *world) {
+			d := w.boot(newName(), light())
+			d.sharesDisk()
+			node := victim(d)
+			mend := w.hit(w.syncs("fail"), node)
+			w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(node), "input/output error") })
+			d.writes()
+			require.NotEqual(w.t, node, d.host())
+			mend()
+			w.whole()
+			move(d, node)
+			d.judge()
+		})
+	}
+}

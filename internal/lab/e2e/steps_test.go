@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"context"
+	"encoding/gob"
+	"net"
+	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/memory"
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
+	"github.com/driftdesk/driftdesk/internal/node"
+)
+
+// stepsVariable names the socket on which a daemon reports each step of a cutover, and waits to be let go on.
+const stepsVariable = "DRIFTDESK_TEST_STEPS"
+
+// A step is a node.Step at which a daemon is waiting.
+type step struct {
+	Node          cluster.Node
+	Name, Desktop string
+	Epoch         cluster.Epoch
+}
+
+// An order lets a daemon go on.
+type order struct {
+	Spoil page.Number // at "check", unless it is zero: first flip one byte of this page
+}
+
+// dialSteps returns the hook of a daemon under test.
+func dialSteps(path string, self cluster.Node) (node.Hook, error) {
+	conn, err := socket.Dial(context.Background(), path)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	out, in := gob.NewEncoder(conn), gob.NewDecoder(conn)
+	return func(s node.Step) {
+		mu.Lock()
+		defer mu.Unlock()
+		var o order
+		if out.Encode(step{self, s.Name, s.Desktop, s.Epoch}) == nil && in.Decode(&o) == nil && o.Spoil != 0 {
+			spoil(s.Guest.Memory(), o.Spoil)
+		}
+	}, nil
+}
+
+func spoil(region *memory.Region, n page.Number) {
+	content := make([]byte, page.Size)
+	if region.Read(n, content) == nil {
+		content[page.Size-1] ^= 0xff
+		_ = region.Write(n, content) // a failure shows as a checksum that matches
+	}
+}
+
+// serveSteps answers daemons until the listener is closed and they have all gone.
+func serveSteps(listener net.Listener, decide func(step) order) {
+	var daemons sync.WaitGroup
+	defer daemons.Wait()
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		daemons.Go(func() {
+			defer conn.Close()
+			for in, out := gob.NewDecoder(conn), gob.NewEncoder(conn); ; {
+				var s step
+				if in.Decode(&s) != nil || out.Encode(decide(s)) != nil {
+					return
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+const (
+	maxSync   = 50 * time.Millisecond
+	timerSlop = 200 * time.Microsecond // so timers of one instant fire in any order, as real ones do
+
+	// A daemon that is called more often than this within a millisecond is spinning.
+	maxCalls = 20_000
+)
+
+// A daemon is one run of a node's control plane, and the loop.Loop that it runs on.
+type daemon struct {
+	*node
+	self  cluster.Member
+	agent *site.Agent
+	dead  bool
+	known *cluster.Roster
+
+	stopped  bool
+	timers   []func() // that fell due while it did not run
+	messages []func()
+	jobs     []*func() // given to Go, and not yet begun
+
+	calls      int
+	callsSince time.Duration
+
+	connections map[route]*connection
+	senders     map[string]*sender
+	receivers   map[string]*receiver
+}
+
+func openDaemon(n *node) (*daemon, error) {
+	w := n.w
+	d := &daemon{
+		node: n, self: cluster.Member{Node: n.name, Incarnation: n.incarnation}, known: cmp.Or(n.roster, w.roster),
+		connections: map[route]*connection{}, senders: map[string]*sender{}, receivers: map[string]*receiver{},
+	}
+	var adopted []guest.Control
+	for _, p := range n.guests {
+		adopted = append(adopted, p)
+	}
+	var err error
+	d.agent, err = site.Open(site.Config{
+		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
+		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: n.fs, Dir: dataDir,
+		Intact: n.witness, Adopted: adopted,
+		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
+		Admitted: func() { n.witness = true },
+	})
+	return d, err
+}
+
+func (d *daemon) Now() clock.Time { return d.clock() }
+func (d *daemon) Wall() time.Time { return wall(d.w.now + d.skew) }
+
+func wall(t time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(t).UTC() }
+
+func (d *daemon) After(wait time.Duration, f func()) {
+	w := d.w
+	due := max(d.instant(d.clock().Add(wait)), w.now)
+	w.after(due-w.now+w.between(0, timerSlop), func() { d.call(f, &d.timers) })
+}
+
+func (d *daemon) Go(work, done func()) {
+	w := d.w
+	length := w.between(100*time.Microsecond, 3*time.Millisecond)
+	if w.chance(w.slowSyncs) {
+		length = pick(w, maxSync, w.between(0, maxSync))
+	}
+	job, first := &work, w.between(0, length)
+	d.jobs = append(d.jobs, job)
+	d.later(first, func() {
+		d.jobs = slices.DeleteFunc(d.jobs, func(j *func()) bool { return j == job })
+		work()
+		d.later(length-first+d.diskDelay, done)
+	})
+}
+
+// later is After by the world's clock.
+func (d *daemon) later(wait time.Duration, f func()) {
+	d.w.after(wait, func() { d.call(f, &d.timers) })
+}
+
+// post calls f on the loop, after all that was posted or received before.
+func (d *daemon) post(f func()) {
+	d.w.after(0, func() { d.call(f, &d.messages) })
+}
+
+func (d *daemon) call(f func(), backlog *[]func()) {
+	switch {
+	case d.dead:
+	case d.stopped || d.frozen:
+		*backlog = append(*backlog, f)
+	default:
+		if d.w.now-d.callsSince > time.Millisecond {
+			d.calls, d.callsSince = 0, d.w.now
+		}
+		if d.calls++; d.calls > maxCalls {
+			d.w.failf("the daemon of %s is spinning", d.name)
+		}
+		d.meter(f)
+	}
+}
+
+// catchUp runs what fell due during a pause: the timers first, or the messages.
+func (d *daemon) catchUp() {
+	backlogs := []*[]func(){&d.timers, &d.messages}
+	if d.w.chance(0.5) {
+		slices.Reverse(backlogs)
+	}
+	for _, backlog := range backlogs {
+		due := *backlog
+		*backlog = nil
+		for _, f := range due {
+			d.call(f, backlog)
+		}
+	}
+}
+
+var errKilled = errors.New("killed")
+
+// die ends the daemon, part of the way through each of its jobs.
+func (d *daemon) die() {
+	d.dead = true
+	for _, job := range d.jobs {
+		d.cutShort(*job, d.w.rand.IntN(6))
+	}
+	d.fs.SetHook(d.diskFault)
+}
+
+func (d *daemon) cutShort(job func(), operations int) {
+	d.fs.SetHook(func(op memfs.Op, path string) error {
+		if operations--; operations < 0 {
+			panic(errKilled)
+		}
+		if d.diskFault != nil {
+			return d.diskFault(op, path)
+		}
+		return nil
+	})
+	defer func() {
+		if v := recover(); v != nil && v != any(errKilled) {
+			panic(v)
+		}
+	}()
+	job()
+}
+
+func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
+	d.later(d.w.between(5*time.Millisecond, 300*time.Millisecond), func() {
+		if d.w.stormy && d.w.chance(0.05) {
+			done(nil, errors.New("out of memory"))
+		} else {
+			done(d.spawn(rec.Name, rec.Spec), nil)
+		}
+	})
+}
+
+func (d *daemon) changed(rec *ledger.Desktop) {
+	d.w.observe(d, rec)
+	d.follow(rec)
+}
+
+// failed ends the daemon, which only an operator's verdict may bring about.
+func (d *daemon) failed(err error) {
+	if !d.trouble.declaredLost {
+		d.w.failf("the daemon of %s gave up: %w", d.name, err)
+	}
+	d.w.logf(d.node, "the daemon gives up: %v", err)
+	d.dead = true
+}
+
+func (d *daemon) receive(from cluster.Member, msg any) {
+	if msg, ok := msg.(transferMessage); ok {
+		msg.arrive(d, from.Node)
+		return
+	}
+	if d.knows(from.Node) {
+		d.agent.Receive(from, msg)
+	}
+}
+
+// knows reports whether the daemon has the keys to talk to a node.
+func (d *daemon) knows(n cluster.Node) bool {
+	if d.known == d.w.roster {
+		return true
+	}
+	_, ok := d.known.Contact(n)
+	return ok
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+)
+
+func TestFullDisk(t *testing.T) {
+	t.Run("on a peer", func(t *testing.T) {
+		playOn(t, large, *plays, func(s stage) {
+			s.node("a/2").fillDisk()
+			s.keepsWriting(s.failoverAfter + soon)
+			require.ErrorContains(s, s.node("a/2").daemon.agent.DiskError(), "no space left")
+			require.NotContains(s, s.d.record.Copies(), cluster.Node("a/2"))
+		})
+	})
+	t.Run("on the host", func(t *testing.T) {
+		play(t, func(s stage) {
+			s.node("a/1").fillDisk()
+			s.run(time.Second)
+			require.ErrorContains(s, s.node("a/1").daemon.agent.Hosting(s.d.name).Trouble, "no space left")
+			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
+			s.keepsWriting(time.Second)
+		})
+	})
+}
+
+func TestADiskFaultThatHasEndedDoesNotCountTowardsTheNext(t *testing.T) {
+	play(t, func(s stage) {
+		former := s.node("a/1")
+		full := former.fillDisk()
+		s.failsOver("a")
+		full.heal()
+		s.rest()
+		s.d.move("a/1")
+		s.runsOn("a/1", soon)
+		brief := former.failSyncs(1)
+		s.run(time.Second)
+		brief.heal()
+		s.keepsWriting(s.failoverAfter + soon)
+		require.Equal(s, 2, s.d.boots)
+	})
+}
+
+func TestWritesOutliveFailedSyncsAndAPowerCut(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		for _, n := range s.site("a") {
+			n.failSyncs(0.3)
+		}
+		s.keepsWriting(soon)
+		for _, n := range s.site("a") {
+			n.crash()
+		}
+	})
+}
+
+func TestRottenBlockIsFetchedFromAPeer(t *testing.T) {
+	play(t, func(s stage) {
+		s.keepsWriting(soon)
+		s.d.idle = true
+		s.run(time.Second)
+		s.d.power(false)
+		s.rest()
+		require.True(s, s.node("a/1").rot(s.d, 0))
+		s.d.idle = false
+		s.d.power(true)
+		next[replica.Fetched](s, to("a/1"))
+	})
+}
+
+// rotOverwritten rots a block on the host, for which the peers have only a write that was never acknowledged.
+func (s stage) rotOverwritten() {
+	s.keepsWriting(soon)
+	host := s.node("a/1")
+	full := host.fillDisk()
+	hasBlocks := func(p packet) bool { return len(p.msg.(replica.Append).Blocks) > 0 }
+	block := slices.Index(blocks, next[replica.Append](s, hasBlocks).Blocks[0].Number)
+	s.run(maxSync)
+	crash := host.crashDaemon()
+	require.True(s, host.rot(s.d, block))
+	full.heal()
+	crash.heal()
+}
+
+func TestRottenBlockThatOnlyThePeersHaveOverwritten(t *testing.T) {
+	play(t, func(s stage) {
+		s.rotOverwritten()
+		s.rest()
+		s.neverRebooted()
+	})
+}
+
+func TestRottenBlockThatOnlyThePeersHaveOverwrittenAndTwoRestarts(t *testing.T) {
+	play(t, func(s stage) {
+		s.rotOverwritten()
+		next[replica.Fetch](s, func(packet) bool { return true }) // by when its new term's first record is on its disk alone
+		s.node("a/1").crashDaemon()
+		s.rest()
+	})
+}
+
+// waitsForRot waits for the ledger to name a lost block, and sees that nothing is guessed meanwhile.
+func (s stage) waitsForRot() {
+	s.until("the ledger hears of the block", s.failoverAfter+restWithin, func() bool { return s.d.record.Rotten() })
+	s.staysStopped(restWithin)
+	require.ErrorContains(s, s.node(s.d.record.Host.Node).daemon.agent.Hosting(s.d.name).Trouble, "has rotted")
+}
+
+func TestRottenBlockThatOutlastsTwoBootsWaitsForAnOperator(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		unheard := lose[replica.Fetched](s)
+		s.rotOverwritten()
+		for _, on := range []bool{false, true} {
+			s.run(soon)
+			s.d.power(on)
+		}
+		s.run(soon)
+		unheard.stop()
+		s.waitsForRot()
+		s.command("a", ledger.Forfeit{Name: s.d.name, Rot: s.d.record.Rot})
+		s.rest() // and loses nothing, since only one disk failed
+	})
+}
+
+func TestRottenBlockWaitsForTheNodeThatHasIt(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		lagging := lose[replica.Message](s, to("a/3"))
+		s.run(time.Second) // for the writes that it had been sent
+		before := s.d.disk[0][0]
+		s.until("a block is on two nodes only", time.Minute, func() bool { return s.d.disk[0][0] != before })
+		s.d.idle = true
+		s.run(time.Second)
+		require.True(s, s.node("a/2").rot(s.d, 0))
+		down := s.node("a/1").crash()
+		s.run(maxRoundTrip)
+		lagging.stop()
+		s.waitsForRot()
+		s.d.idle = false
+		down.heal()
+	})
+}
+
+func TestStandbyWhoseOnlyCopyOfABlockRotsIsSentAgain(t *testing.T) {
+	play(t, func(s stage) {
+		s.keepsWriting(soon)
+		s.d.idle = true
+		s.run(time.Second)
+		unheard := lose[replica.Message](s, to("b"))
+		s.d.move("b/1")
+		next[converged](s)
+		require.True(s, s.node("b/1").rot(s.d, 0))
+		unheard.stop()
+		s.runsOn("b/1", 4*soon)
+	})
+}
+
+func TestDamagedFilesAreRebuilt(t *testing.T) {
+	play(t, func(s stage) {
+		s.node("a/1").damageLedger()
+		s.rest()
+		s.node("a/2").damageStore(s.d)
+		s.rest()
+		s.neverRebooted()
+		s.node("a/1").damageStore(s.d).heal()
+		s.failsOver("a")
+	})
+}

@@ -1,0 +1,189 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+)
+
+// Decode rebuilds a batch for a memory or disk of limit pages, and hashes each page. Its error
+// is ErrMalformed, ErrMismatch or one of held's, and comes with an empty Batch.
+//
+// It allocates a few pages for each in the batch, and keeps no reference to data.
+func Decode(data []byte, limit int, held Held) (Batch, error) {
+	d := decoder{in: reader{rest: data}, held: held}
+	defer func() { giveBack(d.rooms...) }()
+	if v := d.in.number(math.MaxInt); v != version {
+		d.in.fail("version %d, but only %d is known", v, version)
+	}
+	count := d.in.number(min(limit, MaxPages))
+	want := d.in.take(digestSize)
+	if err := d.readIndex(count, limit); err != nil {
+		return Batch{}, err
+	}
+	if err := d.readContent(); err != nil {
+		return Batch{}, err
+	}
+	b, err := d.rebuild()
+	if err != nil {
+		return Batch{}, err
+	}
+	got := digest(count, func(i int) (page.Number, page.Hash) { return b.Numbers[i], b.Hashes[i] })
+	if !bytes.Equal(got[:], want) {
+		return Batch{}, ErrMismatch
+	}
+	return b, nil
+}
+
+type decoder struct {
+	in      reader
+	held    Held
+	streams [streamCount]reader
+	rooms   [][]byte // borrowed for them
+	entries []entry
+	counts  [kindCount]int
+}
+
+// An entry says how to rebuild one page.
+type entry struct {
+	number      page.Number
+	kind        kind
+	target      int    // of a reference or a twin
+	shape, data []byte // begin with a diff's shape, and with its changes or the page in full
+	splices     []Splice
+}
+
+// readStreams unpacks the next streams, from first on, each of at most so many bytes.
+func (d *decoder) readStreams(dictionary []byte, first int, limits ...int) error {
+	var all []frame
+	for i, limit := range limits {
+		room, frames := readStream(&d.in, first+i, limit)
+		d.streams[first+i].rest, d.rooms, all = room, append(d.rooms, room), append(all, frames...)
+	}
+	if d.in.err != nil {
+		return d.in.err
+	}
+	return unpackAll(all, dictionary)
+}
+
+// readIndex finds each page's number, kind and target.
+func (d *decoder) readIndex(count, limit int) error {
+	if err := d.readStreams(nil, gaps, count*binary.MaxVarintLen32, count, count*binary.MaxVarintLen32); err != nil {
+		return err
+	}
+	d.entries = make([]entry, count)
+	var last [kindCount]int
+	for i, next := 0, 0; i < count; i, next = i+1, next+1 {
+		next += d.streams[gaps].number(min(limit-1, math.MaxUint32) - next)
+		k := kind(d.streams[kinds].number(int(kindCount) - 1))
+		switch k {
+		case fromBase, fromDisk, fromMemory:
+			last[k] = d.streams[targets].step(last[k], math.MaxUint32)
+		case twin:
+			last[k] = d.streams[targets].step(last[k], i-1)
+		}
+		d.entries[i] = entry{number: page.Number(next), kind: k, target: last[k]}
+		d.counts[k]++
+	}
+	return finish(&d.streams[gaps], &d.streams[kinds], &d.streams[targets])
+}
+
+// readContent finds each page's share of the other streams.
+func (d *decoder) readContent() error {
+	dictionary, err := d.dictionary()
+	if err != nil {
+		return err
+	}
+	size := func(k kind) int { return d.counts[k] * page.Size }
+	full := d.counts[whole] + d.counts[rewritten] + d.counts[noise]
+	if err := d.readStreams(dictionary, shapes, d.counts[diff]*maxShape, size(diff), full*maxSplices, size(whole)+size(rewritten), size(noise)); err != nil {
+		return err
+	}
+	var lists splicer
+	inFull := func(e *entry, stream int) {
+		list, covered := lists.read(&d.streams[splices])
+		e.splices, e.data = list, d.streams[stream].take(page.Size-covered)
+	}
+	for i := range d.entries {
+		switch e := &d.entries[i]; e.kind {
+		case diff:
+			e.shape, e.data = d.streams[shapes].rest, d.streams[changes].rest
+			patch(nil, &d.streams[shapes], &d.streams[changes])
+		case whole, rewritten:
+			inFull(e, wholes)
+		case noise:
+			inFull(e, noises)
+		}
+	}
+	return finish(&d.in, &d.streams[shapes], &d.streams[changes], &d.streams[splices], &d.streams[wholes], &d.streams[noises])
+}
+
+func (d *decoder) dictionary() ([]byte, error) {
+	var numbers []page.Number
+	for _, e := range d.entries {
+		if e.kind == rewritten {
+			numbers = append(numbers, e.number)
+		}
+	}
+	olds := make([]byte, len(numbers)*page.Size)
+	return olds, eachPage(len(numbers), func(i int) error {
+		if err := d.held.Old(numbers[i], page.At(olds, i)); err != nil {
+			return fmt.Errorf("read the old version of page %d: %w", numbers[i], err)
+		}
+		return nil
+	})
+}
+
+func (d *decoder) rebuild() (Batch, error) {
+	count := len(d.entries)
+	b := Batch{Numbers: make([]page.Number, count), Hashes: make([]page.Hash, count), Content: page.Borrow(count)}
+	err := eachPage(count, func(i int) (err error) {
+		b.Numbers[i] = d.entries[i].number
+		if b.Hashes[i], err = d.entries[i].fill(page.At(b.Content, i), d.held); err != nil {
+			return fmt.Errorf("rebuild page %d: %w", b.Numbers[i], err)
+		}
+		return nil
+	})
+	for i, e := range d.entries {
+		if e.kind == twin {
+			b.Hashes[i] = b.Hashes[e.target]
+			copy(page.At(b.Content, i), page.At(b.Content, e.target))
+		}
+	}
+	return b, err
+}
+
+// fill rebuilds the page in p, and returns its hash. It leaves a twin for later.
+func (e *entry) fill(p []byte, held Held) (_ page.Hash, err error) {
+	switch e.kind {
+	case absent, twin:
+		clear(p)
+		return page.Absent, nil
+	case zero:
+		clear(p)
+		return page.Zero, nil
+	case fromBase, fromDisk, fromMemory:
+		err = held.Read(Ref{Source(e.kind), page.Number(e.target)}, p)
+	case diff:
+		err = held.Old(e.number, p)
+		patch(p, &reader{rest: e.shape}, &reader{rest: e.data})
+	default:
+		err = assemble(p, e.splices, e.data, held)
+	}
+	return page.Sum(p), err
+}
+
+func eachPage(count int, do func(i int) error) error {
+	return parallel.Chunks(count, chunkPages, func(from, to int) error {
+		for i := from; i < to; i++ {
+			if err := do(i); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,69 @@
+package precopy
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// show answers a dry run, and returns the frame that ends its session. It works on its own
+// copies of the trees, so the desktop's transfers go on beside it.
+func (in *intake) show(ctx context.Context) (any, error) {
+	h := in.hello
+	if err := h.check(in.Site.Record(in.name).Spec, in.local); err != nil {
+		return nil, err
+	}
+	answer := glimpse{Rate: in.Link.Policy().Goodput()}
+	held := trees{hashtree.New(page.Count(h.Spec.DiskBytes)), hashtree.New(page.Count(h.Spec.MemoryBytes))}
+	var keeper cluster.Node
+	var keeps bool
+	err := context.Canceled
+	in.Site.Do(func() {
+		state := in.Site.Agent.State()
+		keeper, err = state.Rehearse(h.keep(), time.Now())
+		if paused := state.Pause.Err(state.Site); paused != nil {
+			answer.Wait = paused.Error()
+		}
+		answer.Lacks = slices.DeleteFunc(slices.Clone(h.Spec.Layers), func(layer page.Hash) bool { return state.Uses(layer) })
+		if record, overlay := state.Desktop(in.name), in.Site.Agent.Replica(in.name); record.Spec.ID == h.Spec.ID && overlay != nil {
+			held[disk], keeps = overlay.Tree(), record.Host.Node == in.Self
+		}
+	})
+	switch {
+	case errors.Is(err, ledger.ErrFull), errors.Is(err, ledger.ErrDraining):
+		return nil, refuse("%v", err)
+	case err != nil || keeper != in.Self:
+		return redirect{keeper}, err
+	}
+	answer.Lacks = slices.DeleteFunc(answer.Lacks, in.Depot.Has)
+	if keeps {
+		img, err := in.Depot.Readable(ctx, h.Spec.Layers)
+		if err != nil {
+			return nil, err
+		}
+		if tree := in.Shelf.Tree(in.name, h.Spec, img); tree != nil {
+			held[memory] = tree
+		}
+	}
+	for v, tree := range held {
+		answer.Roots[v] = tree.Root()
+	}
+	for err = in.write(answer); err == nil; {
+		var frame any
+		switch frame, err = frames.ReadFrame(in.conn); frame := frame.(type) {
+		case bye:
+			return farewell{}, nil
+		case describe:
+			err = in.describe(frame, func(v volume) *hashtree.Tree { return held[v] })
+		default:
+			err = unexpected(frame, err)
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,173 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// The defaults that setting a node up shares with [Load].
+const (
+	DefaultNodePath   = "/etc/driftdesk/node.toml"
+	DefaultDataDir    = "/var/lib/driftdesk"
+	DefaultRunDir     = "/run/driftdesk"
+	DefaultPort       = 7400
+	DefaultAPIPort    = 7401
+	DefaultUplinkMbit = 100
+
+	identityDir  = "identity"
+	authorityDir = "authority"
+)
+
+var (
+	trackers     = []string{"auto", "kernel", "compare"}
+	accelerators = []string{"tcg", "kvm"}
+)
+
+// A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
+type Node struct {
+	Name          cluster.Node `toml:"name"`                     // SITE/NAME, as in the roster
+	DataDir       string       `toml:"data_dir,omitempty"`       // for what outlives a reboot
+	RunDir        string       `toml:"run_dir,omitempty"`        // for what must not outlive a reboot
+	Identity      string       `toml:"identity,omitempty"`       // the folder of the node's keys, certificate and roster, which it must be able to write to
+	Authority     string       `toml:"authority,omitempty"`      // the folder that holds the cluster's key if this node is a signer
+	Listen        string       `toml:"listen,omitempty"`         // for other nodes; by default DefaultPort on all addresses
+	APIListen     string       `toml:"api_listen,omitempty"`     // for clients; by default DefaultAPIPort
+	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
+	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 90% of the machine's
+	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
+	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means half the data folder's file system
+	NoPreload     bool         `toml:"no_preload,omitempty"`     // keeps likely standbys out of spare memory
+	SharedLayers  []string     `toml:"shared_layers,omitempty"`  // read-only folders of base layers
+	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
+	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
+	KeepDeleted   Duration     `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
+	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
+	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
+	QEMUAccel     string       `toml:"qemu_accel,omitempty"`     // "tcg" for software emulation, or "kvm"
+	LogLevel      slog.Level   `toml:"log_level,omitempty"`
+	LogFormat     string       `toml:"log_format,omitempty"`     // "json", or else text
+	MetricsListen string       `toml:"metrics_listen,omitempty"` // serves metrics and health in plain HTTP to all who reach it; empty for none
+}
+
+// Defaults returns the settings of a node whose file is empty.
+func Defaults() (Node, error) {
+	var machine unix.Sysinfo_t
+	if err := unix.Sysinfo(&machine); err != nil {
+		return Node{}, fmt.Errorf("read the size of the machine's memory: %w", err)
+	}
+	return Node{
+		DataDir:       DefaultDataDir,
+		RunDir:        DefaultRunDir,
+		Authority:     authorityDir,
+		Listen:        fmt.Sprint(":", DefaultPort),
+		APIListen:     fmt.Sprint(":", DefaultAPIPort),
+		Identity:      identityDir,
+		FailoverAfter: Duration(30 * time.Second),
+		Memory:        Size(machine.Totalram) * Size(machine.Unit) / 10 * 9,
+		UplinkMbit:    DefaultUplinkMbit,
+		ScrubEvery:    Duration(7 * 24 * time.Hour),
+		CollectAfter:  Duration(24 * time.Hour),
+		KeepDeleted:   Duration(7 * 24 * time.Hour),
+		Tracker:       "auto",
+		QEMU:          "qemu-system-x86_64",
+		QEMUAccel:     "tcg",
+	}, nil
+}
+
+// LayersDir returns the folder of the node's own layers.
+func (n Node) LayersDir() string { return filepath.Join(n.DataDir, "layers") }
+
+// Load reads a node's settings.
+// Relative paths in the file are taken from the file's folder.
+func Load(path string) (Node, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Node{}, err
+	}
+	n, err := Defaults()
+	if err != nil {
+		return Node{}, err
+	}
+	err = load(path, &n, func() error {
+		if err := n.check(); err != nil {
+			return err
+		}
+		n.resolvePaths(dir)
+		return nil
+	})
+	return n, err
+}
+
+func (n *Node) check() error {
+	switch {
+	case n.Name == "":
+		return errors.New(`name is missing: give this node's name in the roster, such as "downtown/1"`)
+	case slices.Contains([]string{n.DataDir, n.RunDir, n.Identity, n.Authority}, ""):
+		return errors.New("data_dir, run_dir, identity and authority cannot be empty: leave a key out for its default")
+	case n.FailoverAfter < Duration(time.Second):
+		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
+	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
+		return errors.New("scrub_every and collect_after must be at least 1m")
+	case n.Memory == 0:
+		return errors.New("memory must be above zero")
+	case !slices.Contains([]string{"", "text", "json"}, n.LogFormat):
+		return fmt.Errorf(`log_format %.40q is neither "text" nor "json"`, n.LogFormat)
+	case !slices.Contains(trackers, n.Tracker):
+		return fmt.Errorf("tracker %.40q is not one of %q", n.Tracker, trackers)
+	case !slices.Contains(accelerators, n.QEMUAccel):
+		return fmt.Errorf("qemu_accel %.40q is not one of %q", n.QEMUAccel, accelerators)
+	}
+	if n.MetricsListen != "" {
+		if err := cluster.CheckAddress("metrics_listen", n.MetricsListen); err != nil {
+			return err
+		}
+	}
+	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit))
+}
+
+// Logger returns the daemon's log. A line of JSON names its node, since it is meant to be mixed with others'.
+func (n *Node) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: n.LogLevel}
+	if n.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options)).With("daemon", n.Name)
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
+// CheckUplink says why no uplink can have this rate, if none can.
+func CheckUplink(mbit Mbit) error {
+	if !(mbit >= 1 && mbit <= 1e6) {
+		return fmt.Errorf("uplink_mbit is %v, and must be from 1 to 1000000", mbit)
+	}
+	return nil
+}
+
+func (n *Node) resolvePaths(dir string) {
+	paths := []*string{&n.DataDir, &n.RunDir, &n.Identity, &n.Authority}
+	for i := range n.SharedLayers {
+		paths = append(paths, &n.SharedLayers[i])
+	}
+	if strings.Contains(n.QEMU, "/") {
+		paths = append(paths, &n.QEMU)
+	}
+	for _, path := range paths {
+		*path = inFolder(dir, *path)
+	}
+}
+
+func inFolder(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
+}

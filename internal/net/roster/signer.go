@@ -1,0 +1,236 @@
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// A Signer's refusals.
+var (
+	ErrInvalid  = errors.New("the node cannot join")
+	ErrTaken    = errors.New("is taken")
+	ErrUnknown  = errors.New("is not in the roster")
+	ErrBadToken = errors.New("the join token is refused")
+)
+
+// A Grant is what a node is given when it joins.
+type Grant struct {
+	Certificate []byte // DER
+	Entries     [][]byte
+}
+
+// CheckContact says why no node can have the name or the addresses, if none can.
+func CheckContact(c cluster.Contact) error {
+	if c.Address == c.API {
+		return fmt.Errorf("address and api are both %.80q, and need a port each", c.API)
+	}
+	return cmp.Or(cluster.CheckNode(c.Node), checkReachable("address", c.Address), checkReachable("api", c.API))
+}
+
+var hostName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]*$`)
+
+func checkReachable(setting, address string) error {
+	if err := cluster.CheckAddress(setting, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); !hostName.MatchString(host) && net.ParseIP(host) == nil || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s %.80q must name the host at which others reach this node", setting, address)
+	}
+	return nil
+}
+
+// Found returns the entries of a new cluster, in which one node holds the key and an admin has a token.
+// Each site that has enough nodes is founded by all of them.
+func Found(authority *pki.Authority, nodes []Applicant, signer cluster.Node, admin pki.Operator) [][]byte {
+	now := stamp(admin.Name)
+	all := []fact{heldKey{now, signer}, issued{describe(admin, now)}}
+	sites := map[cluster.Site][]cluster.Node{}
+	for _, a := range nodes {
+		all = append(all, joined{now, a})
+		sites[a.Node.Site()] = append(sites[a.Node.Site()], a.Node)
+	}
+	for site, nodes := range sites {
+		all = append(all, found(site, nodes, now)...)
+	}
+	return sign(authority, all...)
+}
+
+// found returns nothing for too few nodes.
+func found(site cluster.Site, nodes []cluster.Node, now Stamp) []fact {
+	if len(nodes) < cluster.MinNodes {
+		return nil
+	}
+	return []fact{founded{now, site, slices.Sorted(slices.Values(nodes))}}
+}
+
+func describe(o pki.Operator, now Stamp) Credential {
+	return Credential{now, o.TokenID().Credential(), o.Name, o.Role, o.Expires}
+}
+
+// A Signer is a node's book and the cluster's key, for one request. Each of its changes
+// is durable at this node when it returns, and can be repeated with no further effect.
+type Signer struct {
+	authority *pki.Authority
+	book      *Book
+	self      cluster.Node
+	turn      *sync.Mutex // held from reading the view until the entries that follow from it are in the book
+}
+
+// change signs the facts that decide returns.
+func (s Signer) change(decide func(*View) ([]fact, error)) error {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	all, err := decide(s.book.View())
+	if err != nil {
+		return err
+	}
+	return s.book.add(sign(s.authority, all...))
+}
+
+// Invite returns a token with which a machine can join under the name, through this node.
+func (s Signer) Invite(node cluster.Node, by string, expires time.Time) (string, error) {
+	v := s.book.View()
+	if err := v.checkFree(node); err != nil {
+		return "", err
+	}
+	return s.authority.Invite(s.self, pki.Invitation{Node: node, By: by, Address: v.Members[s.self].API, Expires: expires}), nil
+}
+
+func (v *View) checkFree(node cluster.Node) error {
+	if v.Removed(node) {
+		return fmt.Errorf("the name %s %w: its node has been removed, and a name is never used again", node, ErrTaken)
+	}
+	if _, ok := v.Members[node]; ok {
+		return fmt.Errorf("the name %s %w: a node has joined under it", node, ErrTaken)
+	}
+	return nil
+}
+
+// Enrol adds the node that a token invites, and founds its site if that now has enough.
+func (s Signer) Enrol(token string, a Applicant) (Grant, error) {
+	invitation, err := s.authority.CheckInvitation(s.self, token)
+	if err != nil {
+		return Grant{}, fmt.Errorf("%w: %w", ErrBadToken, err)
+	}
+	now, site := stamp(invitation.By), invitation.Node.Site()
+	if !now.At.Before(invitation.Expires) {
+		return Grant{}, fmt.Errorf("%w: it expired at %s", ErrBadToken, invitation.Expires.UTC().Format(time.RFC3339))
+	}
+	a.Node = invitation.Node
+	certificate, err := s.authority.Certify(a.Node, a.TLSKey, now.At)
+	if err = cmp.Or(err, CheckContact(a.Contact)); err != nil {
+		return Grant{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	err = s.change(func(v *View) ([]fact, error) {
+		if m := v.Members[a.Node]; m.Contact == a.Contact && bytes.Equal(m.TLSKey, a.TLSKey) && !v.Removed(a.Node) {
+			return nil, nil
+		}
+		if err := v.checkFree(a.Node); err != nil {
+			return nil, fmt.Errorf("%w: it works only once, and %w", ErrBadToken, err)
+		}
+		if err := v.checkDistinct(a.Contact); err != nil {
+			return nil, err
+		}
+		all := []fact{joined{now, a}}
+		if v.founders[site] == nil {
+			all = append(all, found(site, append(v.Nodes(site), a.Node), now)...)
+		}
+		return all, nil
+	})
+	if err != nil {
+		return Grant{}, err
+	}
+	return Grant{certificate, s.book.View().except(nil)}, nil
+}
+
+func (v *View) checkDistinct(c cluster.Contact) error {
+	for node, m := range v.Members {
+		if node == c.Node {
+			continue
+		}
+		if m.Tag() == c.Tag() {
+			return fmt.Errorf("the datagram key %w: it is that of %s, so delete this machine's old keys", ErrTaken, node)
+		}
+		for _, address := range []string{c.Address, c.API} {
+			if (address == m.Address || address == m.API) && !v.Removed(node) {
+				return fmt.Errorf("the address %s %w: %s has it", address, ErrTaken, node)
+			}
+		}
+	}
+	return nil
+}
+
+// Readdress changes where a node is reached. It ignores the contact's key.
+func (s Signer) Readdress(c cluster.Contact, by string) error {
+	return s.change(func(v *View) ([]fact, error) {
+		m, ok := v.Members[c.Node]
+		if !ok || v.Removed(c.Node) {
+			return nil, fmt.Errorf("node %s %w", c.Node, ErrUnknown)
+		}
+		if c.DatagramKey = m.DatagramKey; c == m.Contact {
+			return nil, nil
+		}
+		return []fact{readdressed{v.stampAfterAll(by), c.Node, c.Address, c.API}}, v.checkDistinct(c)
+	})
+}
+
+// Expel removes a node.
+func (s Signer) Expel(node cluster.Node, by string) error {
+	return s.change(func(v *View) ([]fact, error) {
+		if _, ok := v.Members[node]; !ok {
+			return nil, fmt.Errorf("node %s %w", node, ErrUnknown)
+		}
+		if v.Removed(node) {
+			return nil, nil
+		}
+		return []fact{removed{stamp(by), node}}, nil
+	})
+}
+
+// Issue lists a token for an operator, whose Secret must be set, and returns it.
+func (s Signer) Issue(o pki.Operator, by string) (token string, c Credential, err error) {
+	if token, err = s.authority.Token(o); err != nil {
+		return "", c, err
+	}
+	c = describe(o, stamp(by))
+	return token, c, s.change(func(v *View) ([]fact, error) {
+		if _, ok := v.Credentials[c.ID]; ok {
+			return nil, nil
+		}
+		return []fact{issued{c}}, nil
+	})
+}
+
+// Revoke ends one of an operator's tokens, or with an empty ID, all. It returns them.
+func (s Signer) Revoke(operator string, id pki.CredentialID, by string) (ended []Credential, err error) {
+	err = s.change(func(v *View) (all []fact, _ error) {
+		for _, c := range v.Credentials {
+			if c.Operator != operator || id != "" && c.ID != id {
+				continue
+			}
+			if ended = append(ended, c); !v.Revoked[c.ID] {
+				all = append(all, revoked{stamp(by), c.ID})
+			}
+		}
+		if len(ended) == 0 {
+			return nil, fmt.Errorf("such a credential of operator %s %w", operator, ErrUnknown)
+		}
+		return all, nil
+	})
+	return ended, err
+}
+
+// announce tells the other nodes that this one holds the key.
+func (s Signer) announce() error {
+	return s.change(func(*View) ([]fact, error) { return []fact{heldKey{stamp(""), s.self}}, nil })
+}

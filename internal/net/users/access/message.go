@@ -1,0 +1,83 @@
+package access
+
+import (
+	"errors"
+
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/users/field"
+)
+
+const (
+	// MaxName is the length of the longest name of a node, which is longer than any of a desktop.
+	MaxName = 127
+
+	// MaxToken is the length of the longest token that fits in a Login.
+	MaxToken = 1024
+
+	maxReason = 300
+)
+
+// A Verb says what a message is for.
+type Verb uint8
+
+// The verbs, with the name and the body of each.
+const (
+	Login   Verb = iota + 1 // a desktop, and a token; repeated until it is answered
+	Pending                 // the gateway is there, and is waiting for other nodes
+	Granted
+	Carry  // from the gateway, the node that runs the desktop; a packet between the client and the desktop
+	Denied // why, in words; the link is over
+	Expired
+	Revoked
+)
+
+// A Message is what a link carries.
+//
+//	verb  name's length  name  body
+type Message struct {
+	Verb Verb
+	Name string
+	Body []byte
+}
+
+func (m Message) size() int { return 2 + len(m.Name) + len(m.Body) }
+
+func (m Message) append(p []byte) []byte {
+	return append(field.AppendText(field.AppendNumbers(p, uint64(m.Verb)), m.Name), m.Body...)
+}
+
+func decodeMessage(p []byte) (Message, error) {
+	r := field.Reader{Rest: p}
+	m := Message{Verb: Verb(r.Number(uint64(Revoked))), Name: string(r.Text(MaxName))}
+	m.Body = r.Rest
+	return m, r.Err
+}
+
+// Refusal returns the message that ends a link because of err.
+func Refusal(err error) Message {
+	reason := []byte(err.Error())
+	m := Message{Verb: Denied, Body: reason[:min(len(reason), maxReason)]}
+	if errors.Is(err, pki.ErrExpired) {
+		m.Verb = Expired
+	} else if errors.Is(err, pki.ErrRevoked) {
+		m.Verb = Revoked
+	}
+	return m
+}
+
+// Err returns the error of a refusal, which wraps what Refusal's did of pki.ErrExpired and pki.ErrRevoked.
+// For any other message it is nil.
+func (m Message) Err() error {
+	if m.Verb < Denied {
+		return nil
+	}
+	return &refusalError{string(m.Body), map[Verb]error{Expired: pki.ErrExpired, Revoked: pki.ErrRevoked}[m.Verb]}
+}
+
+type refusalError struct {
+	reason string
+	cause  error
+}
+
+func (e *refusalError) Error() string { return e.reason }
+func (e *refusalError) Unwrap() error { return e.cause }

@@ -1,0 +1,279 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/users/stream"
+)
+
+// evictAfter is the silence after which a session is dropped to make room for another, or for a connection.
+const evictAfter = 5 * keepAlive
+
+// ErrNotYet is how Handler.Accept holds up the client's session until the service is ready.
+var ErrNotYet = errors.New("the service is starting")
+
+// A Handler is a desktop's services.
+type Handler interface {
+	// Accept returns the number of the named service, or ErrNoService, ErrFull or ErrNotYet.
+	Accept(name string) (service uint8, err error)
+
+	// Serve is called when c is new, has new input or new room, or has ended, and again after it consumed or wrote.
+	Serve(c *Conn)
+}
+
+// ServerConfig says where a Server lives, and what it serves.
+type ServerConfig struct {
+	Plan        Plan
+	Memory      []byte // as Plan.Format or an earlier Server left it; aligned to 8 bytes
+	Boot, Epoch cluster.Epoch
+	Handler     Handler
+
+	// Send is lent each packet, and the route by which its client was last heard.
+	Send func(route, packet []byte)
+
+	// Claim, if set, is told of each range of Memory beyond the Front before the Server writes to it.
+	Claim func(offset, size int)
+}
+
+// A Server is a desktop's end of its sessions, in one epoch. Its memory changes only inside
+// its methods, and is whole between them. It is for one goroutine at a time.
+type Server struct {
+	cfg      ServerConfig
+	table    *table
+	peers    []*peer // by session; nil where that is free
+	conns    []Conn
+	open     int        // how many of them are in use
+	now      clock.Time // of the last Step
+	output   []byte     // of the Conn whose turn it is
+	outgoing [MaxPacket]byte
+}
+
+// A peer is a session in use.
+type peer struct {
+	*sessionState
+	index  int
+	stream *stream.Stream
+	conns  map[uint64]*Conn
+	ready  []*Conn // waiting for a turn
+	broken bool
+}
+
+// NewServer takes up the sessions in memory, and lets their clients know where the desktop now is.
+func NewServer(now clock.Time, cfg ServerConfig) *Server {
+	table, conns := cfg.Plan.open(cfg.Memory)
+	s := &Server{cfg: cfg, table: table, peers: make([]*peer, cfg.Plan.sessions), conns: make([]Conn, len(conns)), now: now}
+	for i := range s.peers {
+		if table.sessions[i].serial != 0 {
+			s.seat(now, i).stream.Ping()
+		}
+	}
+	for i := range conns {
+		s.conns[i] = Conn{state: &conns[i], server: s, index: i}
+		if session := conns[i].session; session != 0 {
+			s.conns[i].join(s.peers[session-1])
+		}
+	}
+	return s
+}
+
+func (s *Server) claim(offset, size int) {
+	if s.cfg.Claim != nil {
+		s.cfg.Claim(offset, size)
+	}
+}
+
+func (s *Server) seat(now clock.Time, i int) *peer {
+	s.claim(s.cfg.Plan.ringAt(i), s.cfg.Plan.ring)
+	state, ring := &s.table.sessions[i], s.cfg.Memory[s.cfg.Plan.ringAt(i):s.cfg.Plan.ringAt(i+1)]
+	s.peers[i] = &peer{sessionState: state, index: i, stream: stream.New(now, &state.stream, ring), conns: map[uint64]*Conn{}}
+	return s.peers[i]
+}
+
+// Receive acts on a packet that arrived at the given time, by a route of at most MaxRoute bytes.
+func (s *Server) Receive(at clock.Time, route, packet []byte) {
+	h, body, err := decode(packet)
+	if err != nil {
+		return
+	}
+	p := s.find(h)
+	if p == nil && h.purpose == carry {
+		answer := header{unknown, h.session, h.serial, s.cfg.Boot, s.cfg.Epoch}
+		if h.serial == 0 {
+			answer.purpose, p = refuse, s.admit(at, h.session)
+		}
+		if p == nil {
+			s.cfg.Send(route, answer.append(s.outgoing[:0]))
+		}
+	}
+	switch {
+	case p == nil:
+	case h.purpose == carry:
+		if h.epoch != s.cfg.Epoch {
+			body.Echo = 0 // of another machine's clock
+		}
+		p.follow(at, route, body.Stamp)
+		p.stream.Receive(at, body, func(record []byte) bool { return s.take(p, record) })
+		if p.broken {
+			s.drop(p)
+		}
+	case h.purpose == advise:
+		p.stream.Limit(at, advised(packet))
+	case h.purpose == leave:
+		s.drop(p)
+	}
+}
+
+func (s *Server) find(h header) *peer {
+	for _, p := range s.peers {
+		if p != nil && p.id == h.session && (h.serial == 0 || h.serial == p.serial && h.boot == s.cfg.Boot) {
+			return p
+		}
+	}
+	return nil
+}
+
+// admit opens a session, if there is a place for it.
+func (s *Server) admit(now clock.Time, id uint64) *peer {
+	if !slices.Contains(s.peers, nil) && !s.evict(nil) {
+		return nil
+	}
+	i := slices.Index(s.peers, nil)
+	s.table.serial++
+	s.table.sessions[i] = sessionState{id: id, serial: s.table.serial}
+	return s.seat(now, i)
+}
+
+// evict drops the session that has been silent for longest, other than the one to spare, if that is long enough.
+func (s *Server) evict(spare *peer) bool {
+	var victim *peer
+	for _, p := range s.peers {
+		if p != nil && p != spare && p.silent >= evictAfter && (victim == nil || p.silent > victim.silent) {
+			victim = p
+		}
+	}
+	if victim != nil {
+		s.drop(victim)
+	}
+	return victim != nil
+}
+
+// follow sends a client's packets the way that its newest came.
+func (p *peer) follow(now clock.Time, route []byte, stamp clock.Time) {
+	if stamp < p.latest {
+		return
+	}
+	p.silent, p.latest = 0, stamp
+	if !bytes.Equal(route, p.route[:p.routeSize]) {
+		p.routeSize = uint8(copy(p.route[:], route))
+		p.stream.Restart(now)
+	}
+}
+
+// drop ends a session. Its services get what input there is.
+func (s *Server) drop(p *peer) {
+	for i := range s.conns {
+		if c := &s.conns[i]; c.peer == p {
+			c.abandon()
+		}
+	}
+	*p.sessionState, s.peers[p.index] = sessionState{}, nil
+}
+
+// take acts on a frame, or reports that it cannot yet.
+func (s *Server) take(p *peer, record []byte) bool {
+	f, err := decodeFrame(record)
+	switch c := p.conns[f.conn]; {
+	case err != nil || p.broken:
+		p.broken = true
+	case c != nil:
+		p.broken = !c.take(f)
+	case f.kind == openFrame:
+		return s.accept(p, f)
+	}
+	return true
+}
+
+func (s *Server) accept(p *peer, f frame) bool {
+	service, err := s.cfg.Handler.Accept(string(f.data))
+	for err == nil && s.open == len(s.conns) {
+		if !s.evict(p) {
+			err = ErrFull
+		}
+	}
+	switch {
+	case err == nil:
+		i := slices.IndexFunc(s.conns, func(c Conn) bool { return c.peer == nil })
+		*s.conns[i].state = connState{id: f.conn, owed: narrowSize, credit: uint32(f.number), session: uint8(p.index + 1), service: service}
+		s.conns[i].join(p)
+	case errors.Is(err, ErrNotYet) || p.stream.Room() < turnRoom:
+		return false
+	default:
+		frame{kind: closeFrame, conn: f.conn, number: uint64(slices.Index(endings, err))}.write(p.stream)
+	}
+	return true
+}
+
+// Step serves the connections that are ready, and sends what is due. The desktop has run for elapsed since the last.
+func (s *Server) Step(now clock.Time, elapsed time.Duration) {
+	s.now = now
+	for _, p := range s.peers {
+		if p == nil {
+			continue
+		}
+		if p.silent += elapsed; p.silent >= Timeout {
+			s.drop(p)
+			continue
+		}
+		h := header{carry, p.id, p.serial, s.cfg.Boot, s.cfg.Epoch}
+		for again := true; again; again = p.mayServe() {
+			for p.mayServe() {
+				c := p.ready[0]
+				p.ready, c.queued = p.ready[1:], false
+				c.serve()
+			}
+			h.flush(now, p.stream, s.outgoing[:], func(packet []byte) { s.cfg.Send(p.route[:p.routeSize], packet) })
+		}
+	}
+}
+
+// mayServe leaves a turn's room for Conns, so that a service that writes by the clock is not starved by one that never stops.
+func (p *peer) mayServe() bool {
+	return len(p.ready) > 0 && p.stream.Unsent() < lowWater && p.stream.Room() >= 2*turnRoom
+}
+
+// Conns yields a service's connections, each for one turn. The next Step sends what they write.
+func (s *Server) Conns(service uint8) iter.Seq[*Conn] {
+	return func(yield func(*Conn) bool) {
+		for i, left := 0, s.open; left > 0; i++ {
+			c := &s.conns[i]
+			if c.peer == nil {
+				continue
+			}
+			if left--; c.state.service != service || c.state.closed {
+				continue
+			}
+			c.begin(c.peer.stream.Unsent() < lowWater+2*turnRoom && c.peer.stream.Room() >= turnRoom)
+			more := yield(c)
+			if c.end(); !more {
+				return
+			}
+		}
+	}
+}
+
+// Deadline returns when Step may next have something to send, if no packet arrives before.
+func (s *Server) Deadline() clock.Time {
+	deadline := stream.Never
+	for _, p := range s.peers {
+		if p != nil {
+			deadline = min(deadline, p.stream.Deadline())
+		}
+	}
+	return deadline
+}

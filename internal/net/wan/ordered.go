@@ -1,0 +1,197 @@
+package wan
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+const (
+	laneDialTimeout = time.Second
+	laneRedial      = 50 * time.Millisecond
+	laneBufferBytes = 16 << 10 // one TLS record
+
+	// A connection has stalled when nothing is acknowledged for stallAfter, beyond two round trips.
+	stallAfter = 100 * time.Millisecond
+	stallPoll  = 50 * time.Millisecond
+)
+
+type laneSpec struct {
+	purpose    string
+	queueBytes int
+}
+
+var orderedLanes = map[Lane]laneSpec{
+	Control: {"lane/control", 2 * MaxPayload},
+	Bulk:    {"lane/bulk", 8 * MaxPayload},
+}
+
+// An orderedLane is the Control or Bulk lane to and from one peer. Each direction has its own
+// connection, dialled by the sender, which carries frames of a 4-byte big-endian length and a payload.
+// What a connection has not delivered when it breaks is lost, and never sent again.
+type orderedLane struct {
+	t       *Transport
+	peer    cluster.Contact
+	purpose string
+	largest int64 // message
+
+	outbox *outbox
+	out    *laneConn // only the outbox's goroutine touches it
+
+	receiving sync.Mutex // held across Receive; guards newest
+	newest    uint64     // the serial of the latest connection to deliver a message
+}
+
+type laneConn struct {
+	*Conn
+	writer *bufio.Writer
+	wrote  chan struct{} // wakes replaceWhenStalled
+}
+
+func newOrderedLane(t *Transport, peer cluster.Contact, lane Lane) *orderedLane {
+	spec := orderedLanes[lane]
+	l := &orderedLane{t: t, peer: peer, purpose: spec.purpose, largest: t.largest(peer.Node, lane)}
+	l.outbox = &outbox{limit: spec.queueBytes, spawn: t.spawn, write: l.write}
+	return l
+}
+
+// write sends a batch or drops it. A peer that is out of reach so holds no backlog of stale messages.
+func (l *orderedLane) write(batch [][]byte) {
+	if l.out == nil || l.out.ctx.Err() != nil {
+		if err := l.open(); err != nil {
+			l.t.warn("cannot reach a node", "error", err)
+			_ = clock.Sleep(l.t.ctx, laneRedial)
+			return
+		}
+	}
+	for _, part := range batch {
+		l.out.wake()
+		_, _ = l.out.writer.Write(part) // the writer keeps its first error for Flush
+	}
+	if err := l.out.writer.Flush(); err != nil {
+		l.out.abort(err)
+	}
+	l.out.wake()
+}
+
+func (c *laneConn) wake() {
+	select {
+	case c.wrote <- struct{}{}:
+	default:
+	}
+}
+
+func (l *orderedLane) open() error {
+	ctx, cancel := context.WithTimeout(l.t.ctx, laneDialTimeout)
+	defer cancel()
+	conn, err := l.t.dial(ctx, l.peer, l.purpose, laneRedial)
+	if err != nil {
+		return err
+	}
+	out := &laneConn{conn, bufio.NewWriterSize(conn, laneBufferBytes), make(chan struct{}, 1)}
+	l.out = out
+	l.t.spawn(func() { l.replaceWhenStalled(out) })
+	l.t.spawn(func() {
+		// The peer never writes, so this returns only when the connection has ended.
+		_, err := conn.Read(make([]byte, 1))
+		conn.abort(err)
+	})
+	return nil
+}
+
+// replaceWhenStalled ends a connection that is stuck although its peer answers a new one. After
+// an outage TCP backs off for about as long again as the outage lasted, which no lease survives.
+// A path that is only slow holds up the new connection as much as the old, which is then kept.
+func (l *orderedLane) replaceWhenStalled(c *laneConn) {
+	var acked uint64
+	since := time.Now() // when the connection last made progress, or had none to make
+	for clock.Sleep(c.ctx, stallPoll) == nil {
+		info, err := c.info()
+		switch {
+		case err != nil:
+			return
+		case info.Unacked == 0 && info.Notsent_bytes == 0:
+			select {
+			case <-c.wrote:
+			case <-c.ctx.Done():
+			}
+			acked, since = info.Bytes_acked, time.Now()
+		case !stuck(info, acked):
+			acked, since = info.Bytes_acked, time.Now()
+		case time.Since(since) >= stallAfter+2*time.Duration(info.Rtt)*time.Microsecond && l.peerAnswers(c.ctx):
+			if info, err := c.info(); err == nil && stuck(info, acked) {
+				c.abort(errors.New("stalled"))
+			}
+		}
+	}
+}
+
+// stuck reports whether a connection is still waiting, at the same byte, for the peer's kernel and not for its program.
+func stuck(info *unix.TCPInfo, acked uint64) bool {
+	return info.Bytes_acked == acked && (info.Unacked > 0 && info.Snd_wnd > 0 || info.Probes > 0)
+}
+
+func (l *orderedLane) peerAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, laneDialTimeout)
+	defer cancel()
+	conn, err := connect(ctx, l.peer.Address, laneRedial)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// read delivers a connection's messages until it ends, or a newer one has delivered.
+// A sender writes only after its handshake, so its connections are accepted in the order that it used them.
+func (l *orderedLane) read(conn *Conn, serial uint64) {
+	r := bufio.NewReaderSize(conn, laneBufferBytes)
+	for {
+		payload, err := readFrame(r, l.largest)
+		if errors.Is(err, errSize) {
+			l.t.warn("refused a message", "from", l.peer.Node, "error", err)
+		}
+		if err != nil || !l.deliver(payload, serial) {
+			return
+		}
+	}
+}
+
+func (l *orderedLane) deliver(payload []byte, serial uint64) bool {
+	l.receiving.Lock()
+	defer l.receiving.Unlock()
+	if serial < l.newest || l.t.config.Roster.Removed(l.peer.Node) {
+		return false
+	}
+	l.newest = serial
+	l.t.config.Receive(l.peer.Node, payload)
+	return true
+}
+
+// readFrame allocates beyond MaxPayload only as the bytes arrive.
+func readFrame(r io.Reader, largest int64) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if err := checkSize(int64(size), largest); err != nil {
+		return nil, err
+	}
+	payload := []byte{}
+	for have := 0; have < int(size); have = len(payload) {
+		payload = append(payload, make([]byte, min(int(size)-have, max(have, MaxPayload)))...)
+		if _, err := io.ReadFull(r, payload[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return payload, nil
+}

@@ -1,0 +1,137 @@
+package wan
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	streamRedial     = 300 * time.Millisecond
+	acceptBackoff    = 50 * time.Millisecond
+
+	// unsentLimit keeps a stream's backlog in the program, where it can still be replaced or called off.
+	unsentLimit = 32 << 10
+)
+
+// A handler serves an accepted connection. Serials rise in the order of accepting.
+type handler func(from *peer, conn *Conn, serial uint64)
+
+const streamPurpose = "stream/"
+
+// Handle serves the streams that other nodes dial to a service, each in its own goroutine.
+// The stream is closed when serve returns. Its context ends once the stream is closed, as it is when Run stops.
+func (t *Transport) Handle(service string, serve func(ctx context.Context, from cluster.Node, conn *Conn)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.handlers[streamPurpose+service] = func(from *peer, conn *Conn, _ uint64) {
+		if err := conn.limitUnsent(); err != nil {
+			t.warn("cannot set up a stream", "from", from.Node, "error", err)
+			return
+		}
+		serve(conn.ctx, from.Node, conn)
+	}
+}
+
+// Dial opens a stream to a service of another node, in two round trips. ctx bounds only the dialling.
+// TLS 1.3 has the server check the client last, so a node that refuses this one fails the first Read, not Dial.
+func (t *Transport) Dial(ctx context.Context, to cluster.Node, service string) (*Conn, error) {
+	p, err := t.peer(to)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := t.dial(ctx, p.Contact, streamPurpose+service, streamRedial)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.limitUnsent(); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+func (c *Conn) limitUnsent() error {
+	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+}
+
+func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
+	tcp, err := connect(ctx, to.Address, redial)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
+	}
+	config := t.config.Identity.PeerTLS(func(node cluster.Node) error {
+		if node != to.Node {
+			return fmt.Errorf("the node at %s is %s", to.Address, node)
+		}
+		return nil
+	})
+	config.NextProtos = t.protocols(purpose)
+	conn, state, err := t.adopt(ctx, tcp, tls.Client, config)
+	if err == nil {
+		_, err = t.agree(ctx, conn, state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("dial %s for %s: %w", to.Node, purpose, err)
+	}
+	return conn, nil
+}
+
+// accept runs until the listener is closed. It outlasts other errors, such as running out of descriptors.
+func (t *Transport) accept() error {
+	for serial := uint64(1); ; serial++ {
+		tcp, err := t.tcp.AcceptTCP()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil:
+			t.warn("cannot accept a connection", "error", err)
+			_ = clock.Sleep(t.ctx, acceptBackoff)
+		case !t.spawn(func() { t.serve(tcp, serial) }):
+			tcp.Close()
+		}
+	}
+}
+
+func (t *Transport) serve(tcp *net.TCPConn, serial uint64) {
+	t.mu.Lock()
+	handlers := maps.Clone(t.handlers)
+	t.mu.Unlock()
+
+	var from *peer
+	config := t.config.Identity.PeerTLS(func(node cluster.Node) (err error) {
+		from, err = t.peer(node)
+		return err
+	})
+	config.NextProtos = t.protocols(slices.Sorted(maps.Keys(handlers))...)
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	conn, state, err := t.adopt(ctx, tcp, tls.Server, config)
+	var purpose string
+	if err == nil {
+		purpose, err = t.agree(ctx, conn, state)
+	}
+	cancel()
+	if err != nil {
+		if !errors.Is(err, io.EOF) { // as from connect's spare attempts
+			t.warn("refused a connection", "from", tcp.RemoteAddr(), "error", err)
+		}
+		return
+	}
+	defer conn.Close()
+	if handle, ok := handlers[purpose]; ok {
+		handle(from, conn, serial)
+	}
+}

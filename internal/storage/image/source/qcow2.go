@@ -1,0 +1,149 @@
+package source
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/lima-vm/go-qcow2reader/image/qcow2"
+
+	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
+)
+
+// The limits are QEMU's own.
+const (
+	minClusterBits = 9
+	maxClusterBits = 21
+	maxL1Entries   = 4 << 20
+	maxSnapshots   = 1 << 16
+)
+
+// offsetMask takes the place in the file from an L1 entry, or from the L2 entry of a plain cluster.
+const offsetMask = 0x00fffffffffffe00
+
+var errTruncated = errors.New("the qcow2 image is truncated")
+
+func init() {
+	qcow2.SetDecompressor(qcow2.CompressionTypeZstd, func(r io.Reader) (io.ReadCloser, error) {
+		d, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(8<<20))
+		if err != nil {
+			return nil, err
+		}
+		return d.IOReadCloser(), nil
+	})
+}
+
+type qcow2Disk struct{ *qcow2.Qcow2 }
+
+func openQcow2(file *io.SectionReader) (disk, error) {
+	var header struct {
+		qcow2.HeaderFieldsV2
+		qcow2.HeaderFieldsV3 // meaningless in version 2
+	}
+	if err := readAt(file, 0, &header); err != nil {
+		return nil, err
+	}
+	if header.Version < 3 {
+		header.HeaderFieldsV3 = qcow2.HeaderFieldsV3{}
+	}
+	if err := checkHeader(&header.HeaderFieldsV2, header.IncompatibleFeatures); err != nil {
+		return nil, err
+	}
+	if err := checkTables(file, &header.HeaderFieldsV2); err != nil {
+		return nil, err
+	}
+	image, err := qcow2.Open(file, nil)
+	if err != nil {
+		return nil, err
+	}
+	return qcow2Disk{image}, image.Readable()
+}
+
+// checkHeader runs before the library sees the file, because that opens any
+// backing file that the header names, and allocates whatever it asks for.
+func checkHeader(h *qcow2.HeaderFieldsV2, features qcow2.IncompatibleFeatures) error {
+	switch {
+	case h.Version != 2 && h.Version != 3:
+		return fmt.Errorf("qcow version %d cannot be read: convert the image with qemu-img convert", h.Version)
+	case h.BackingFileOffset != 0:
+		return errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
+	case features&(1<<qcow2.IncompatibleFeaturesCorruptBit) != 0:
+		return errors.New("the qcow2 image is marked corrupt: mend it with qemu-img check -r all")
+	case features&(1<<qcow2.IncompatibleFeaturesExtendedL2EntriesBit) != 0:
+		return errors.New("the qcow2 image has extended L2 entries: rewrite it with qemu-img convert")
+	case h.ClusterBits < minClusterBits || h.ClusterBits > maxClusterBits || h.L1Size > maxL1Entries || h.NbSnapshots > maxSnapshots:
+		return errors.New("the qcow2 header is damaged")
+	}
+	if err := layer.CheckSize(int64(h.Size)); err != nil {
+		return err
+	}
+	if h.Size > uint64(h.L1Size)<<(2*h.ClusterBits-3) {
+		return errors.New("the qcow2 header is damaged: its tables do not cover the disk")
+	}
+	return nil
+}
+
+// checkTables finds truncation without reading any data: every cluster must lie within the file.
+func checkTables(file *io.SectionReader, h *qcow2.HeaderFieldsV2) error {
+	if h.NbSnapshots > 0 && h.SnapshotsOffset >= uint64(file.Size()) {
+		return fmt.Errorf("%w: its snapshots lie past the end of the file", errTruncated)
+	}
+	l1, l2 := make([]uint64, h.L1Size), make([]uint64, 1<<h.ClusterBits/8)
+	if err := readAt(file, h.L1TableOffset, l1); err != nil {
+		return err
+	}
+	for i, table := range l1 {
+		if table&offsetMask == 0 {
+			continue
+		}
+		if err := readAt(file, table&offsetMask, l2); err != nil {
+			return err
+		}
+		for j, entry := range l2 {
+			start := uint64(i*len(l2)+j) << h.ClusterBits
+			if start < h.Size && clusterEnd(entry, h.ClusterBits, h.Size-start) > uint64(file.Size()) {
+				return fmt.Errorf("%w: the data for offset %d lies past the end of the file", errTruncated, start)
+			}
+		}
+	}
+	return nil
+}
+
+// clusterEnd returns how long the file must at least be for an L2 entry, of which at most limit bytes are used.
+func clusterEnd(entry uint64, clusterBits uint32, limit uint64) uint64 {
+	const compressed, zeros = 1 << 62, 1
+	switch {
+	case entry&compressed != 0:
+		// The length is in sectors, and the file may end within the last.
+		offsetBits := 70 - clusterBits
+		offset, more := entry&(1<<offsetBits-1), entry&(compressed-1)>>offsetBits
+		return (offset/sectorSize+more)*sectorSize + 1
+	case entry&zeros != 0 || entry&offsetMask == 0:
+		return 0
+	}
+	return entry&offsetMask + min(1<<clusterBits, limit)
+}
+
+func readAt(file *io.SectionReader, offset uint64, v any) error {
+	size := int64(binary.Size(v))
+	if size > file.Size() || offset > uint64(file.Size()-size) {
+		return fmt.Errorf("%w: its header or a table lies past the end of the file", errTruncated)
+	}
+	return binary.Read(io.NewSectionReader(file, int64(offset), size), binary.BigEndian, v)
+}
+
+func (d qcow2Disk) nextData(offset int64) (start, end int64, err error) {
+	// The library measures extents wrongly unless they start on a cluster.
+	for start = offset >> d.ClusterBits << d.ClusterBits; start < d.Size(); start = end {
+		extent, err := d.Extent(start, d.Size()-start)
+		if err != nil {
+			return 0, 0, err
+		}
+		if end = start + extent.Length; !extent.Zero {
+			return max(start, offset), end, nil
+		}
+	}
+	return d.Size(), d.Size(), nil
+}

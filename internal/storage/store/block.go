@@ -1,0 +1,90 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// A Block is one page as it is stored and sent.
+//
+// If Hash is page.Absent the page is dropped, and if it is page.Zero the page is
+// zeros; neither has Data. Otherwise Data is the page itself or, if it is shorter
+// than a page, an S2 block of it.
+type Block struct {
+	Number page.Number
+	Hash   page.Hash
+	Data   []byte
+}
+
+// maxPacked is the longest encoding that saves enough to be worth decoding on every read.
+const maxPacked = page.Size * 7 / 8
+
+// rooms holds buffers that the encoding of any page fits in.
+var rooms = sync.Pool{New: func() any { return new([2 * page.Size]byte) }}
+
+// Pack makes the block for page n, whose content has the hash h, compressing it
+// if that is worthwhile. The block may alias content. Pack is safe for concurrent use.
+func Pack(n page.Number, h page.Hash, content []byte) Block {
+	if !hasData(h) {
+		return Block{Number: n, Hash: h}
+	}
+	room := rooms.Get().(*[2 * page.Size]byte)
+	defer rooms.Put(room)
+	if encoded := s2.Encode(room[:], content); len(encoded) <= maxPacked {
+		content = bytes.Clone(encoded)
+	}
+	return Block{Number: n, Hash: h, Data: content}
+}
+
+// Unpack fills the first page of dst with the block's content, or leaves it
+// untouched if the block is Absent. It does not check the content against Hash.
+func (b Block) Unpack(dst []byte) error {
+	if err := b.check(); err != nil {
+		return err
+	}
+	if len(dst) < page.Size {
+		return fmt.Errorf("block %d does not fit in %d bytes", b.Number, len(dst))
+	}
+	dst = dst[:page.Size:page.Size]
+	switch {
+	case b.Hash == page.Absent:
+	case b.Hash == page.Zero:
+		clear(dst)
+	case len(b.Data) == page.Size:
+		copy(dst, b.Data)
+	default:
+		return b.decompress(dst)
+	}
+	return nil
+}
+
+func (b Block) decompress(dst []byte) error {
+	length, err := s2.DecodedLen(b.Data)
+	if err == nil && length != page.Size {
+		return fmt.Errorf("block %d decompresses to %d bytes, not a page", b.Number, length)
+	}
+	if err == nil {
+		_, err = s2.Decode(dst, b.Data)
+	}
+	if err != nil {
+		return fmt.Errorf("decompress block %d: %w", b.Number, err)
+	}
+	return nil
+}
+
+func hasData(h page.Hash) bool { return h != page.Absent && h != page.Zero }
+
+func (b Block) check() error { return checkLength(b.Number, b.Hash, len(b.Data)) }
+
+// checkLength says why a block with the hash h cannot have so much data, if it cannot.
+func checkLength(n page.Number, h page.Hash, length int) error {
+	if length > page.Size || hasData(h) != (length > 0) {
+		return fmt.Errorf("block %d with hash %s cannot have %d bytes of data", n, h.Short(), length)
+	}
+	return nil
+}

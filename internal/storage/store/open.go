@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+// Open opens the store in dir, or creates it, with room for the given number of
+// pages. All that the store then shows is durable. A store may be open only once
+// at a time.
+func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
+	if pages < 0 || pages > hashtree.MaxPages {
+		return nil, fmt.Errorf("open store %s: cannot hold %d pages; the limit is %d", dir, pages, hashtree.MaxPages)
+	}
+	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages)}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) load() error {
+	found, err := listSegments(s.fs, s.dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(found) == 0 {
+		if err := s.fs.MkdirAll(s.dir); err != nil {
+			return err
+		}
+		found = []span{{firstSegment, firstSegment}}
+	}
+	spans, covered, err := widest(found)
+	if err != nil {
+		return err
+	}
+	newest := spans[len(spans)-1]
+	for _, sealed := range spans[:len(spans)-1] {
+		if err := s.loadSealed(sealed, newest.last); err != nil {
+			return err
+		}
+	}
+	if err := s.loadNewest(newest); err != nil {
+		return err
+	}
+	// What a rewrite has left can go, now that opening the newest log has synced the folder.
+	err = s.fs.RemoveAll(filepath.Join(s.dir, draftName))
+	for _, old := range covered {
+		err = errors.Join(err, s.fs.Remove(old.path(s.dir)))
+	}
+	return err
+}
+
+func (s *Store) loadSealed(name span, newest segmentID) (err error) {
+	seg := s.newSegment(name)
+	if seg.Log, err = record.OpenSealed(s.fs, name.path(s.dir)); err != nil {
+		return err
+	}
+	s.adopt(seg)
+	s.segments = append(s.segments, seg)
+	h, err := seg.summary()
+	if err == nil {
+		err = s.check(h, newest)
+	}
+	if err == nil {
+		seg.drops = drops(h.entries)
+		s.apply(seg, h, seg.End())
+	}
+	return err
+}
+
+func (s *Store) loadNewest(name span) (err error) {
+	seg := s.newSegment(name)
+	seg.Log, err = record.Open(s.fs, name.path(s.dir), func(r record.Record) error {
+		h, err := decodeHead(seg.serial, r)
+		if err == nil {
+			err = s.check(h, name.last)
+		}
+		if err == nil {
+			s.applyNewest(seg, h, r.End)
+		}
+		return err
+	})
+	if err == nil {
+		s.adopt(seg)
+		s.segments = append(s.segments, seg)
+	}
+	return err
+}
+
+func (s *Store) check(h head, newest segmentID) error {
+	if h.needs > newest {
+		return missing(h.needs)
+	}
+	for _, e := range h.entries {
+		if err := s.checkRange(e.number, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove durably deletes the store in dir, which must not be open, and dir with it.
+// If it is cut short, Open finds the store whole, empty or damaged, but never older.
+func Remove(fs vfs.FS, dir string) error {
+	spans, err := listSegments(fs, dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range spans {
+		if err := fs.Remove(name.path(dir)); err != nil {
+			return err
+		}
+		if err := fs.SyncDir(dir); err != nil {
+			return err
+		}
+	}
+	if err := fs.RemoveAll(dir); err != nil {
+		return err
+	}
+	return fs.SyncDir(filepath.Dir(filepath.Clean(dir)))
+}

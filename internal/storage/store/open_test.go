@@ -1,0 +1,40 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+// FuzzOpen writes a sealed segment and a newer one with good checksums, so that their content gets past the log.
+func FuzzOpen(f *testing.F) {
+	raw := blockOf(3, rawContent)
+	one := head{stamp: stampOf(1), entries: []entry{{raw.Number, raw.Hash, extent{offset: uint32(record.Start), length: 9}}, {number: 4, hash: page.Zero}}}
+	f.Add(one.encode(), head{stamp: stampOf(2), entries: []entry{{number: 4}}}.encode(), uint32(1), uint32(2))
+	f.Fuzz(func(t *testing.T, summary, newest []byte, last, next uint32) {
+		fs := memfs.New()
+		require.NoError(t, fs.MkdirAll(testDir))
+		sealed, err := record.Create(fs, span{firstSegment, segmentID(last)}.path(testDir), raw.Data)
+		require.NoError(t, err)
+		if sealed.Seal(summary) != nil {
+			return
+		}
+		if _, err := record.Create(fs, span{segmentID(next), segmentID(next)}.path(testDir), newest); err != nil {
+			return
+		}
+		s, err := Open(fs, testDir, testPages)
+		if err != nil {
+			return
+		}
+		defer s.Close()
+		_, _ = s.Read(0, make([]byte, 8*page.Size)) // its data may be missing
+		require.NoError(t, s.Append([]Block{raw}, stampOf(3)))
+		got, err := s.Get([]page.Number{raw.Number})
+		require.NoError(t, err)
+		require.Equal(t, raw.Data, got[0].Data)
+	})
+}

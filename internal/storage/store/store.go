@@ -1,0 +1,171 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+// ErrClosed is the error from reading or writing a store after Close.
+var ErrClosed = errors.New("the store is closed")
+
+// A Store is an open store, and is safe for concurrent use. Readers see each Append
+// whole or not at all, and never wait for the disk to write.
+//
+// Once a write or a sync has failed, the store can still be read, but refuses to
+// change until it is opened again.
+type Store struct {
+	fs    vfs.FS
+	dir   string
+	pages int
+	sizes sizes
+	bytes atomic.Int64 // the sum of the files' sizes
+
+	// The locks are taken in this order.
+
+	tidying sync.Mutex // held by Tidy
+	rewrite *rewrite   // under way; changed under mu too
+	serials serial     // the last given out
+
+	writing sync.Mutex    // held to change the newest segment
+	touched []page.Number // by its records
+	refusal error         // from Tidy or Close; the newest segment remembers its own failures
+
+	// Readers share files from before they consult the index until they have their
+	// data, so that no segment is closed under them.
+	files sync.RWMutex
+	open  map[serial]*segment // nil once closed
+
+	mu       sync.RWMutex // never held during I/O
+	segments []*segment   // oldest first; empty once closed
+	index    index
+	stamp    Stamp
+}
+
+// Append stores the blocks, later ones over earlier, along with the stamp. They
+// can be read on return, and are durable after Sync. A crash keeps some prefix of
+// the unsynced Appends, each of them whole. Append keeps no reference to blocks.
+// It refuses, at no harm to the store, bad blocks, more than record.MaxSize bytes, or 4 GiB without a Tidy.
+func (s *Store) Append(blocks []Block, stamp Stamp) error {
+	entries, data := make([]entry, len(blocks)), make([][]byte, len(blocks))
+	for i, b := range blocks {
+		if err := errors.Join(s.checkRange(b.Number, 1), b.check()); err != nil {
+			return err
+		}
+		entries[i] = entry{b.Number, b.Hash, extent{length: uint16(len(b.Data)), checksum: record.Checksum(b.Data)}}
+		data[i] = b.Data
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.change(func(newest *segment) error {
+		body := newest.End() + record.Overhead + headSize + int64(len(entries))*entrySize
+		if place(entries, newest.serial, body) > math.MaxUint32 {
+			return fmt.Errorf("segment %s is full", newest.path(s.dir))
+		}
+		h := head{stamp: stamp, entries: entries}
+		if err := newest.Append(h.encode(), data...); err != nil {
+			return err
+		}
+		s.applyNewest(newest, h, newest.End())
+		return nil
+	})
+}
+
+// Sync makes every Append so far durable.
+func (s *Store) Sync() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.change((*segment).Sync)
+}
+
+// change runs f on the newest segment, unless the store refuses changes. The caller holds writing.
+func (s *Store) change(f func(newest *segment) error) error {
+	if s.refusal != nil {
+		return s.refusal
+	}
+	s.mu.RLock()
+	newest := s.newest()
+	s.mu.RUnlock()
+	before := newest.Size()
+	err := f(newest)
+	s.bytes.Add(newest.Size() - before)
+	return err
+}
+
+func (s *Store) newest() *segment { return s.segments[len(s.segments)-1] }
+
+// applyNewest shows readers a record of the newest segment, which ends at end.
+func (s *Store) applyNewest(newest *segment, h head, end int64) {
+	for _, e := range h.entries {
+		s.touched = append(s.touched, e.number)
+	}
+	s.apply(newest, h, end)
+}
+
+func (s *Store) apply(seg *segment, h head, end int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range h.entries {
+		s.index.set(e)
+	}
+	seg.used, s.stamp = end, h.stamp
+}
+
+func (s *Store) checkRange(first page.Number, count int) error {
+	if end := int(first) + count; end > s.pages {
+		return fmt.Errorf("page %d is beyond the end of a store of %d pages", end-1, s.pages)
+	}
+	return nil
+}
+
+// Stamp returns the stamp of the last Append, or the zero Stamp if there was none.
+func (s *Store) Stamp() Stamp {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.stamp
+}
+
+// Tree returns the hashes of all pages, in a tree that is the caller's own.
+func (s *Store) Tree() *hashtree.Tree {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index.tree.Clone()
+}
+
+// Hash returns the hash of page n, which is page.Absent if the store lacks it.
+func (s *Store) Hash(n page.Number) page.Hash {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.tree.Get(n)
+}
+
+// Len returns the number of pages that are not Absent.
+func (s *Store) Len() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.index.tree.Len()
+}
+
+// Bytes returns the size of the store's files.
+func (s *Store) Bytes() int64 { return s.bytes.Load() }
+
+// Close waits for the calls in progress and closes the files. It does not sync them.
+func (s *Store) Close() error {
+	for _, l := range []sync.Locker{&s.tidying, &s.writing, &s.files, &s.mu} {
+		l.Lock()
+		defer l.Unlock()
+	}
+	var err error
+	for _, seg := range s.open {
+		err = errors.Join(err, seg.Close())
+	}
+	s.open, s.segments, s.refusal = nil, nil, ErrClosed
+	return err
+}

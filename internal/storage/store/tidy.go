@@ -1,0 +1,187 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+const (
+	// Compaction runs while the store is larger than 7/5 of its live data. It then
+	// needs up to one more segment, an eighth of the live data, before it frees any.
+	garbageFifths = 2
+	segmentPart   = 8
+
+	// A segment with less than this part of a segment's size alive is merged with a neighbour that is rewritten.
+	smallPart = 4
+
+	// emptySegment is the size of a sealed segment that holds nothing.
+	emptySegment = record.Start + record.SummaryOverhead + headSize
+)
+
+// sizes are in bytes. They affect what a store costs, and never what it holds.
+type sizes struct {
+	slack                  int64 // garbage that even an empty store may keep
+	minSegment, maxSegment int64
+	step                   int // what one Tidy copies
+}
+
+var defaultSizes = sizes{slack: 512 << 10, minSegment: 4 << 20, maxSegment: 64 << 20, step: 1 << 20}
+
+// Tidy does one step of upkeep, if any is due, and reports whether more is. A step starts a new
+// segment, which Append waits for, or copies and syncs about 1 MiB, which it does not. Tidy should
+// be called after writing, and again while it reports more: the store then stays within about
+// 1.5 times its live data. Segments in which nothing was replaced are left alone, unless they are
+// small. Tidy changes nothing that readers can see, and a rotten block stays rotten.
+func (s *Store) Tidy() (more bool, err error) {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	if err := s.refuse(nil); err != nil {
+		return false, err
+	}
+	switch u := s.usage(); {
+	case u.full:
+		err = s.startSegment()
+	case s.rewrite != nil:
+		err = s.continueRewrite()
+	case u.wasteful:
+		if run := s.chooseRun(u.segmentSize); len(run) == 0 {
+			err = s.startSegment()
+		} else {
+			err = s.startRewrite(run)
+		}
+	}
+	if err != nil {
+		return false, s.refuse(err)
+	}
+	return s.Untidy(), nil
+}
+
+// refuse makes err the answer to every later change, unless it is nil or there is one. It returns that answer.
+func (s *Store) refuse(err error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.refusal == nil {
+		s.refusal = err
+	}
+	return s.refusal
+}
+
+// Untidy reports whether Tidy has anything to do.
+func (s *Store) Untidy() bool {
+	u := s.usage()
+	return u.full || u.wasteful
+}
+
+// Overgrown reports whether Tidy has fallen so far behind that the store is over twice its live data.
+func (s *Store) Overgrown() bool { return s.usage().overgrown }
+
+type usage struct {
+	segmentSize               int64
+	full, wasteful, overgrown bool
+}
+
+func (s *Store) usage() (u usage) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.segments) == 0 {
+		return u
+	}
+	var live, garbage int64
+	for _, w := range s.weights {
+		live, garbage = live+w.live, garbage+w.garbage
+	}
+	u.segmentSize = min(max(live/segmentPart, s.sizes.minSegment), s.sizes.maxSegment)
+	u.full = s.newest().used >= u.segmentSize
+	u.wasteful = s.rewrite != nil || garbage > live*garbageFifths/5+s.sizes.slack
+	u.overgrown = garbage > live+2*s.sizes.maxSegment
+	return u
+}
+
+// A weight is the most that rewriting a segment would keep, and the least that it would free.
+type weight struct{ live, garbage int64 }
+
+// weights yields each segment's. An entry that drops a page counts as alive while anything older does. The caller holds mu.
+func (s *Store) weights(yield func(int, weight) bool) {
+	var older int64
+	for i, seg := range s.segments {
+		live := s.index.live[seg.serial]
+		if older > 0 {
+			live += int64(seg.drops) * entrySize
+		}
+		if older += live; !yield(i, weight{live, max(seg.used-emptySegment-live, 0)}) {
+			return
+		}
+	}
+}
+
+// chooseRun returns the segment that frees the most for what it costs to copy, with those
+// of its neighbours that are cheap to take along. It returns none if that is the newest.
+func (s *Store) chooseRun(segmentSize int64) []*segment {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	best, bestGain := 0, 0.0
+	weights := make([]weight, len(s.segments))
+	for i, w := range s.weights {
+		weights[i] = w
+		if gain := float64(w.garbage) / float64(w.live+int64(s.sizes.step)); gain > bestGain {
+			best, bestGain = i, gain
+		}
+	}
+	sealed := len(s.segments) - 1
+	if best == sealed {
+		return nil
+	}
+	total := weights[best].live
+	take := func(i int) bool {
+		w := weights[i]
+		cheap := w.live == 0 || (w.live < segmentSize/smallPart || w.live <= w.garbage) && total+w.live <= segmentSize
+		if cheap {
+			total += w.live
+		}
+		return cheap
+	}
+	from, to := best, best+1
+	for from > 0 && take(from-1) {
+		from--
+	}
+	for to < sealed && take(to) {
+		to++
+	}
+	return slices.Clone(s.segments[from:to])
+}
+
+// startSegment seals the newest segment first, so that only the last can ever have a torn tail.
+func (s *Store) startSegment() (err error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	var sealed *segment
+	touched := distinct(s.touched)
+	h := head{stamp: s.Stamp(), entries: s.lookUp(len(touched), func(i int) page.Number { return touched[i] })}
+	if err = s.change(func(newest *segment) error { sealed = newest; return newest.Seal(h.encode()) }); err == nil {
+		err = s.follow(sealed, drops(h.entries))
+	}
+	s.touched, s.refusal = nil, err // before an Append can meet the sealed segment
+	return err
+}
+
+// follow creates the segment after one that has just been sealed.
+func (s *Store) follow(sealed *segment, drops int) (err error) {
+	next := s.newSegment(span{sealed.last + 1, sealed.last + 1})
+	if next.Log, err = record.Create(s.fs, next.path(s.dir)); err != nil {
+		return err
+	}
+	s.adopt(next)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sealed.used, sealed.drops = sealed.End(), drops
+	s.segments = append(s.segments, next)
+	return nil
+}
+
+// distinct sorts numbers in place, and removes repeats.
+func distinct(numbers []page.Number) []page.Number {
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
