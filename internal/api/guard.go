@@ -107,7 +107,7 @@ type callerKey struct{}
 func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
 // guard refuses a call, before any of its body is read, unless its token allows it and this node is fit to answer.
-// A user's token can be checked only against the desktop that the body names, which doorman does.
+// A user's token can be checked only against the desktop that the body names, which userAuth does.
 func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -38,9 +38,9 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 	}
 	reached, unreachable := record(sites, nil)
 	if len(unreachable) > 0 {
-		heralds := append(slices.Clone(reached), s.self.Site())
-		slices.Sort(heralds)
-		if owing, _ := record(slices.Compact(heralds), unreachable); len(owing) == 0 {
+		announcers := append(slices.Clone(reached), s.self.Site())
+		slices.Sort(announcers)
+		if owing, _ := record(slices.Compact(announcers), unreachable); len(owing) == 0 {
 			return nil, unavailable("no site has confirmed that it will pass the order on to %s", enumerate(unreachable))
 		}
 	}

@@ -43,7 +43,7 @@ func (s *server) survey(status *apiv1.Site) {
 	if owed := slices.Sorted(maps.Keys(state.Revoked.Owed)); len(owed) > 0 {
 		alarm("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(owed))
 	}
-	if agent.Mustering() > stuckAfter {
+	if agent.SyncingNames() > stuckAfter {
 		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
 	}

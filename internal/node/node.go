@@ -56,15 +56,15 @@ type node struct {
 	started  time.Time
 	disk     *metrics.Disk
 
-	served   clock.Time // when the last daemon left the adopted desktops, until that is recorded
-	mail     *mail
-	depot    *depot.Depot
-	stock    *depot.Stock
-	curator  *depot.Curator
-	shelf    *standby.Shelf
-	machines *machine.Pool
-	site     *site.Handle
-	mover    *precopy.Mover
+	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
+	mail       *mail
+	depot      *depot.Depot
+	stock      *depot.Stock
+	maintainer *depot.Maintainer
+	shelf      *standby.Shelf
+	machines   *machine.Pool
+	site       *site.Handle
+	mover      *precopy.Mover
 }
 
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
@@ -159,7 +159,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })
 	g.Go(func() error { return n.stock.Run(ctx) })
-	g.Go(func() error { return n.curator.Run(ctx) })
+	g.Go(func() error { return n.maintainer.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return trimMemory(ctx, n.mover.Moving) })
@@ -235,7 +235,7 @@ func (n *node) open(ctx context.Context) error {
 	})
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
-	n.curator = depot.NewCurator(n.depot, depot.Care{
+	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
 		Read: handle.Read, ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil
@@ -263,7 +263,7 @@ func (n *node) erase(e ledger.Erasure) error {
 	if err := n.shelf.Erase(e.Name, e.ID); err != nil || e.Layer == page.Absent {
 		return err
 	}
-	return n.curator.Erase(e.Layer)
+	return n.maintainer.Erase(e.Layer)
 }
 
 func (n *node) uplink() (scheduler cluster.Node, _ uplink.Policy) {

@@ -75,8 +75,8 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 		return nil, err
 	}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	helm := newHelm(s, found.GetDesktop())
-	s.steering.Go(func() { helm.run(ctx) })
+	driver := newDriver(s, found.GetDesktop())
+	s.steering.Go(func() { driver.run(ctx) })
 	return s, nil
 }
 

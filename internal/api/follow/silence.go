@@ -34,7 +34,7 @@ type silence struct {
 }
 
 // listen tells how far away the desktop is, or finds out why it does not answer.
-func (h *helm) listen(ctx context.Context) {
+func (h *driver) listen(ctx context.Context) {
 	s, length := &h.silence, h.gateway.Silence()
 	if length < silentAfter {
 		if s.told != "" {
@@ -46,11 +46,11 @@ func (h *helm) listen(ctx context.Context) {
 		}
 	} else if !s.asking && length >= s.asked+min(s.asked/2, askEvery) {
 		s.asking, s.asked = true, length
-		h.errands.Go(func() { h.inquire(ctx) })
+		h.tasks.Go(func() { h.inquire(ctx) })
 	}
 }
 
-func (h *helm) inquire(ctx context.Context) {
+func (h *driver) inquire(ctx context.Context) {
 	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
 	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeNotFound {
 		h.refusal.Store(&err)

@@ -16,13 +16,13 @@ const registrars = 2
 // A Directory is the set of sites that names are spread over, as one ledger has it.
 //
 // Sites change that set at different times, so a site could take itself for a name's registrar while another still
-// does, or has granted the name. It therefore grants no name that is new to it until it has held a muster: every
+// does, or has granted the name. It therefore grants no name that is new to it until it has held a name sync: every
 // other site, once it has the same set, has handed over what it knows of this site's names (N2).
 type Directory struct {
 	Sites []cluster.Site // sorted; every site that the roster of one of this site's nodes has listed, unless it is lost
 	View  uint64         // the hash of Sites
 
-	Founded  bool           // the first muster has ended
+	Founded  bool           // the first nameSync has ended
 	Departed []cluster.Site // lost since the last one ended
 	Awaited  []cluster.Site // by the one under way
 }
@@ -95,7 +95,7 @@ func (c AddSites) apply(t *txn) error { //nolint:unparam // Command needs the re
 	return nil
 }
 
-// addSites only takes names from this site, so it needs no muster of its own. One that is under way starts again.
+// addSites only takes names from this site, so it needs no name sync of its own. One that is under way starts again.
 func (t *txn) addSites(roster []cluster.Site) {
 	dir := &t.Directory
 	sites := slices.Concat(dir.Sites, roster)
@@ -105,7 +105,7 @@ func (t *txn) addSites(roster []cluster.Site) {
 		return
 	}
 	if dir.setSites(sites); !dir.Founded || len(dir.Awaited) > 0 {
-		t.muster()
+		t.startNameSync()
 	}
 }
 
@@ -114,7 +114,7 @@ func (t *txn) removeSite(site cluster.Site) {
 	if i := slices.Index(dir.Sites, site); i >= 0 {
 		dir.setSites(slices.Concat(dir.Sites[:i], dir.Sites[i+1:]))
 		dir.Departed = append(dir.Departed, site)
-		t.muster()
+		t.startNameSync()
 	}
 }
 
@@ -123,7 +123,7 @@ func (d *Directory) setSites(sites []cluster.Site) {
 	d.Sites, d.View = sites, binary.BigEndian.Uint64(sum[:])
 }
 
-func (t *txn) muster() {
+func (t *txn) startNameSync() {
 	t.Directory.Awaited = slices.Clone(t.Directory.Sites)
 	t.Directory.heard(t.Site)
 }

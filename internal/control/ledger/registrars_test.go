@@ -45,7 +45,7 @@ func (f fixture) addSite(site cluster.Site) {
 	f.commit(batch{By: f.Member("a/2"), Daemon: f.Index + 1, After: f.Nodes["a/2"].Joined, Memory: f.memory, Sites: []cluster.Site{site}})
 }
 
-func TestSiteGrantsOnlyTheNamesThatItHasMustered(t *testing.T) {
+func TestSiteGrantsOnlyTheNamesThatItHasSynced(t *testing.T) {
 	f := newFixture(t, 3)
 	require.ErrorIs(t, f.try(Register{Name: f.nameOf("a"), ID: "1", Site: "b"}), ErrStale)
 	early := Enrol{Site: "b", View: f.Directory.View, Last: true}

@@ -57,7 +57,7 @@ func (s *State) Restart(r Restart, now time.Time) {
 	})
 	t.yield(r.Elsewhere)
 	t.Directory.Founded = false // a lost entry may have granted a name
-	t.muster()
+	t.startNameSync()
 	for _, node := range r.Silent {
 		if r.LockOut {
 			t.setHealth(node, Lost, now)

@@ -80,31 +80,31 @@ type Agent struct {
 	leasedSince clock.Time // without a lapse
 	reporting   bool       // the file system's space
 
-	desktops map[string]*desktop // that the node has any part in
-	lessees  []*desktop          // all that are leasing, and some that were at the last renewal
-	failing  map[string]error    // replicas that cannot be written
-	removing map[string]bool     // folders
-	errands  map[string]*errand
-	searches map[uint64]*search
-	copies   replica.Throttle
-	warden   warden
-	muster   muster
-	steward  *steward
-	sexton   *sexton
-	surveyed map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
+	desktops        map[string]*desktop // that the node has any part in
+	lessees         []*desktop          // all that are leasing, and some that were at the last renewal
+	failing         map[string]error    // replicas that cannot be written
+	removing        map[string]bool     // folders
+	tasks           map[string]*task
+	searches        map[uint64]*search
+	copies          replica.Throttle
+	failureDetector failureDetector
+	nameSync        nameSync
+	orderRunner     *orderRunner
+	reaper          *reaper
+	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
 
-	heraldAlarm *loop.Alarm
+	announceAlarm *loop.Alarm
 }
 
 // Open reads the node's ledger. It blocks, so it is called before the loop runs anything else.
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{}, removing: map[string]bool{},
-		errands: map[string]*errand{}, searches: map[uint64]*search{},
+		tasks: map[string]*task{}, searches: map[uint64]*search{},
 	}
-	a.warden.a, a.heraldAlarm = a, loop.NewAlarm(cfg.Loop, a.herald)
-	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.repeat)}
-	a.steward, a.sexton = newSteward(a), newSexton(a)
+	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
+	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
+	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
@@ -214,7 +214,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case handoff.Message:
 		a.attempted(from, msg)
 	case Heartbeat:
-		a.warden.heard(from.Node, msg)
+		a.failureDetector.heard(from.Node, msg)
 	case Read:
 		a.read(from.Node, msg)
 	case Reading:
@@ -222,13 +222,13 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case Revoked:
 		a.revoked(from.Node, msg)
 	case Paused:
-		a.steward.paused(from.Node, msg)
+		a.orderRunner.paused(from.Node, msg)
 	case PausedHeard:
-		a.steward.pausedHeard(from.Node, msg)
+		a.orderRunner.pausedHeard(from.Node, msg)
 	case Purge:
-		a.sexton.purge(from.Node, msg)
+		a.reaper.purge(from.Node, msg)
 	case Purged:
-		a.sexton.purged(from.Node, msg)
+		a.reaper.purged(from.Node, msg)
 	case RevokedHeard:
 		a.revokedHeard(from.Node, msg)
 	default:
@@ -264,14 +264,14 @@ func (a *Agent) changed(names []string) {
 		if a.desktops[name] != nil || slices.Contains(record.Copies(), a.cfg.Self.Node) {
 			a.desktop(name).reconcile()
 		}
-		a.runErrand(name)
+		a.runTask(name)
 		a.cfg.Changed(record)
 	}
-	a.muster.follow()
-	a.steward.follow()
-	a.sexton.follow()
+	a.nameSync.follow()
+	a.orderRunner.follow()
+	a.reaper.follow()
 	if len(a.ledger.Revoked.Owed) > 0 {
-		a.heraldAlarm.In(heraldRepeat)
+		a.announceAlarm.In(announceRepeat)
 	}
 }
 
@@ -308,15 +308,15 @@ func (a *Agent) leased(until clock.Time) {
 		d.enlisted = d.leasing()
 		return !d.enlisted
 	})
-	a.warden.leased()
+	a.failureDetector.leased()
 }
 
 func (a *Agent) elected() {
 	a.cfg.Loop.After(0, func() {
 		a.ledger.Resubmit()
-		a.muster.repeat()
-		for _, name := range slices.Sorted(maps.Keys(a.errands)) {
-			a.runErrand(name)
+		a.nameSync.repeat()
+		for _, name := range slices.Sorted(maps.Keys(a.tasks)) {
+			a.runTask(name)
 		}
 	})
 }

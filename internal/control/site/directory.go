@@ -26,13 +26,13 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case Claim:
 		a.claimed(from, msg)
 	case Taken:
-		if claim, ok := a.ledger.Claims[msg.Name]; ok && claim.ID == msg.ID && a.errands[msg.Name] != nil {
-			a.errands[msg.Name].propose(ledger.Grant{Name: msg.Name, ID: msg.ID})
+		if claim, ok := a.ledger.Claims[msg.Name]; ok && claim.ID == msg.ID && a.tasks[msg.Name] != nil {
+			a.tasks[msg.Name].propose(ledger.Grant{Name: msg.Name, ID: msg.ID})
 		}
 	case Notice:
 		a.noticed(from, msg)
 	case Noticed:
-		if a.errands[msg.Name] != nil {
+		if a.tasks[msg.Name] != nil {
 			a.Propose(ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
 		}
 	case Locate:
@@ -41,10 +41,10 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 		if s := a.searches[msg.Search]; s != nil {
 			s.answered(msg)
 		}
-	case Muster:
-		a.muster.asked(from, msg)
-	case Mustered:
-		a.muster.answered(from.Site(), msg)
+	case ListNames:
+		a.nameSync.asked(from, msg)
+	case NameList:
+		a.nameSync.answered(from.Site(), msg)
 	}
 }
 

@@ -41,7 +41,7 @@ func (a *Agent) read(from cluster.Node, r Read) {
 	}
 }
 
-func (e *errand) poll() {
+func (e *task) poll() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
 		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}}
@@ -53,11 +53,11 @@ func (e *errand) poll() {
 		}
 	}
 	e.assign()
-	e.alarm.In(errandRepeat)
+	e.alarm.In(taskRepeat)
 }
 
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
-	if e := a.errands[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
+	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
 		e.failover.positions[from] = r.Position
 		e.assign()
 	}
@@ -65,7 +65,7 @@ func (a *Agent) readingCame(from cluster.Member, r Reading) {
 
 // assign gives the desktop to the replica with the newest disk of a quorum, so that no log has to be fetched.
 // Among equals that is its heir.
-func (e *errand) assign() {
+func (e *task) assign() {
 	rec, f := e.record, &e.failover
 	var answered []cluster.Member
 	awaited := false
@@ -77,7 +77,7 @@ func (e *errand) assign() {
 			awaited = true
 		}
 	}
-	if len(answered) == 0 || awaited && e.now().Sub(f.began) < 3*errandRepeat {
+	if len(answered) == 0 || awaited && e.now().Sub(f.began) < 3*taskRepeat {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return slices.Contains(rec.Shunned, m.Node) })

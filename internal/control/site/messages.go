@@ -22,7 +22,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
-	58: Muster{}, 59: Mustered{},
+	58: ListNames{}, 59: NameList{},
 
 	70: Paused{}, 71: PausedHeard{},
 

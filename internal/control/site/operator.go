@@ -19,7 +19,7 @@ func (a *Agent) Awaited() []cluster.Node { return a.member.Awaited() }
 
 // Unsettled returns for how long this node has known of a desktop's open attempt or failover.
 func (a *Agent) Unsettled(name string) time.Duration {
-	if e := a.errands[name]; e != nil {
+	if e := a.tasks[name]; e != nil {
 		return a.now().Sub(e.since)
 	}
 	return 0

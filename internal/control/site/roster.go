@@ -31,7 +31,7 @@ func (a *Agent) group() consensus.Site {
 }
 
 // followRoster has the ledger lose the nodes that have been removed, and count the sites that have formed.
-func (w *warden) followRoster() {
+func (w *failureDetector) followRoster() {
 	a := w.a
 	if w.following > 0 {
 		return

@@ -18,7 +18,7 @@ type settlement struct {
 }
 
 // settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
-func (e *errand) settle(leading bool) {
+func (e *task) settle(leading bool) {
 	a, s := e.record.Attempt, &e.settlement
 	if a == nil {
 		return
@@ -41,12 +41,12 @@ func (e *errand) settle(leading bool) {
 	default:
 		e.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}
-	e.alarm.In(errandRepeat)
+	e.alarm.In(taskRepeat)
 }
 
 // hurry polls the desktop's inbound attempt now, since its source has given up or is waiting.
 func (a *Agent) hurry(name string) {
-	if e := a.errands[name]; e != nil && e.record.Attempt.Inbound() && !e.settlement.hurried {
+	if e := a.tasks[name]; e != nil && e.record.Attempt.Inbound() && !e.settlement.hurried {
 		e.settlement.hurried = true
 		e.run()
 	}
@@ -54,7 +54,7 @@ func (a *Agent) hurry(name string) {
 
 // voted counts a replica's report towards a verdict (S2).
 func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
-	e := a.errands[v.Desktop]
+	e := a.tasks[v.Desktop]
 	if e == nil {
 		return
 	}
@@ -74,7 +74,7 @@ func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
 }
 
 // tally closes an inbound attempt as STAYED if a quorum has said NO (S2).
-func (e *errand) tally() {
+func (e *task) tally() {
 	if a := e.record.Attempt; handoff.Quorum(a.Replicas, e.withLost(e.settlement.noes, a.Replicas)) {
 		e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
 	}

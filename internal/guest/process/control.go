@@ -30,17 +30,17 @@ type controlPage struct {
 	// disk requests and saved its state. That is already so of command 0.
 	still atomic.Uint32
 
-	errands [errands]struct{ asked, done atomic.Uint32 } // counted by the daemon, and by the guest
+	requests [requests]struct{ asked, done atomic.Uint32 } // counted by the daemon, and by the guest
 }
 
-// An Errand is something that a daemon asks of a guest.Emulator, and waits for.
-type Errand int
+// A Request is something that a daemon asks of a guest.Emulator, and waits for.
+type Request int
 
-// The errands are named for that interface's methods.
+// The requests are named for that interface's methods.
 const (
-	Checkpoint Errand = iota
+	Checkpoint Request = iota
 	Restore
-	errands
+	requests
 )
 
 func newControl(m *memory.Mapping, b bell) Control {
@@ -100,16 +100,16 @@ func (c Control) Still(p Permit) {
 	c.bell.ring()
 }
 
-// Attend calls do if the daemon is waiting for the errand, and answers if that succeeds.
-func (c Control) Attend(e Errand, do func() error) error {
-	asked := c.errands[e].asked.Load()
-	if c.errands[e].done.Load() == asked {
+// Attend calls do if the daemon is waiting for the request, and answers if that succeeds.
+func (c Control) Attend(e Request, do func() error) error {
+	asked := c.requests[e].asked.Load()
+	if c.requests[e].done.Load() == asked {
 		return nil
 	}
 	if err := do(); err != nil {
 		return err
 	}
-	c.errands[e].done.Store(asked)
+	c.requests[e].done.Store(asked)
 	c.bell.ring()
 	return nil
 }

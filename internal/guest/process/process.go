@@ -27,12 +27,12 @@ var (
 	ErrExited    = errors.New("the guest's process has ended")
 )
 
-// A Guest is a guest.Guest that takes errands, if it is of a kind that does.
+// A Guest is a guest.Guest that takes requests, if it is of a kind that does.
 type Guest interface {
 	guest.Guest
 
-	// Ask waits until the guest has done an errand.
-	Ask(ctx context.Context, e Errand) error
+	// Ask waits until the guest has done a request.
+	Ask(ctx context.Context, e Request) error
 }
 
 type closingTracker interface {
@@ -206,13 +206,13 @@ func (p *process) Still(ctx context.Context) error {
 	})
 }
 
-func (p *process) Ask(ctx context.Context, e Errand) error {
+func (p *process) Ask(ctx context.Context, e Request) error {
 	var asked uint32
 	p.steer(func(c Control) {
-		asked = c.errands[e].asked.Add(1)
+		asked = c.requests[e].asked.Add(1)
 		c.bell.ring()
 	})
-	return p.await(ctx, func(c Control) (bool, error) { return c.errands[e].done.Load() >= asked, nil })
+	return p.await(ctx, func(c Control) (bool, error) { return c.requests[e].done.Load() >= asked, nil })
 }
 
 // await asks done whenever the guest may have answered.

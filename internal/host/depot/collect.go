@@ -16,7 +16,7 @@ import (
 // sweeps is how many times the ledger is looked at within CollectAfter.
 const sweeps = 8
 
-func (c *Curator) collect(ctx context.Context) {
+func (c *Maintainer) collect(ctx context.Context) {
 	for unneeded := map[page.Hash]time.Time{}; clock.Sleep(ctx, c.CollectAfter/sweeps) == nil; {
 		unneeded = c.sweep(ctx, unneeded, time.Now())
 	}
@@ -24,7 +24,7 @@ func (c *Curator) collect(ctx context.Context) {
 
 // sweep removes each layer that for CollectAfter has been neither needed by the site nor held, unless another
 // site needs it and lacks it, or does not say. It takes and returns since when each layer has been unneeded.
-func (c *Curator) sweep(ctx context.Context, before map[page.Hash]time.Time, now time.Time) map[page.Hash]time.Time {
+func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, now time.Time) map[page.Hash]time.Time {
 	own, err := c.depot.Own()
 	if err != nil {
 		c.Log.Error("cannot list the layers to collect", "error", err)
@@ -65,7 +65,7 @@ func (c *Curator) sweep(ctx context.Context, before map[page.Hash]time.Time, now
 }
 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
-func (c *Curator) Erase(layer page.Hash) error {
+func (c *Maintainer) Erase(layer page.Hash) error {
 	since, needed := time.Now(), false
 	if !c.Read(func(state *ledger.State) { needed = state.Needed()[layer] }) {
 		return errors.New("the node is out of touch with its site")
@@ -76,7 +76,7 @@ func (c *Curator) Erase(layer page.Hash) error {
 }
 
 // unneeded returns those of the layers that the site is known not to need, and the sites that were declared lost.
-func (c *Curator) unneeded(layers []page.Hash) (unneeded []page.Hash, lost map[cluster.Site]bool) {
+func (c *Maintainer) unneeded(layers []page.Hash) (unneeded []page.Hash, lost map[cluster.Site]bool) {
 	c.Read(func(state *ledger.State) {
 		needed := state.Needed()
 		unneeded, lost = slices.DeleteFunc(layers, func(layer page.Hash) bool { return needed[layer] }), maps.Clone(state.LostSites)

@@ -14,7 +14,7 @@ import (
 func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
 	shelves, layers, _ := newSite(t)
 	state, current := ledger.NewState("a"), true
-	c := NewCurator(shelves[0].Depot, Care{CollectAfter: time.Hour, Log: quiet, Read: func(f func(*ledger.State)) bool {
+	c := NewMaintainer(shelves[0].Depot, Care{CollectAfter: time.Hour, Log: quiet, Read: func(f func(*ledger.State)) bool {
 		if current {
 			f(state)
 		}
@@ -49,7 +49,7 @@ func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
 func TestALayerIsErasedAtOnceUnlessItIsNeededOrHeld(t *testing.T) {
 	shelves, layers, content := newSite(t)
 	erase := func(read func(func(*ledger.State)) bool) error {
-		return (&Curator{Care{Read: read}, shelves[0].Depot}).Erase(layers[0])
+		return (&Maintainer{Care{Read: read}, shelves[0].Depot}).Erase(layers[0])
 	}
 	open, err := shelves[0].Open(layers)
 	require.NoError(t, err)

@@ -99,7 +99,7 @@ func newSite(t *testing.T) (shelves []shelf, layers []page.Hash, content []byte)
 		require.NoError(t, err)
 		shelves = append(shelves, shelf{New(library, c.Node, roster, transport, link), dir})
 		run(t, transport.Run)
-		run(t, uplink.Run)
+		run(t, link.Run)
 	}
 	content = bytes.Repeat([]byte("a layer."), page.Size)
 	importer, err := shelves[0].Import(int64(len(content)), nil)

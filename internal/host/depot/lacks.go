@@ -31,7 +31,7 @@ type lackHeader struct {
 	Count   uint32
 }
 
-func (c *Curator) tellLacks(_ context.Context, _ cluster.Node, conn *wan.Conn) {
+func (c *Maintainer) tellLacks(_ context.Context, _ cluster.Node, conn *wan.Conn) {
 	defer conn.Close()
 	var needed map[page.Hash]bool
 	if !c.Read(func(state *ledger.State) { needed = state.Needed() }) {

@@ -24,7 +24,7 @@ const (
 
 // rollOut keeps the node holding good copies of the layers of the site's pushed images.
 // Only the porter asks other sites for them. The rest wait until a node on the LAN has them.
-func (c *Curator) rollOut(ctx context.Context) {
+func (c *Maintainer) rollOut(ctx context.Context) {
 	for wait := lookEvery; clock.Sleep(ctx, wait) == nil; {
 		wait = lookEvery
 		var layers []page.Hash
@@ -57,13 +57,13 @@ func (c *Curator) rollOut(ctx context.Context) {
 	}
 }
 
-func (c *Curator) siteLacks(ctx context.Context, layer page.Hash) bool {
+func (c *Maintainer) siteLacks(ctx context.Context, layer page.Hash) bool {
 	return len(c.depot.lackedAt(ctx, c.depot.self.Site(), []page.Hash{layer})) > 0
 }
 
 // carry brings a layer into the site. It asks the other sites at random, so that those which have it by now share
 // the sending. It yields once the site stops lacking the layer, as when a move has brought it or the image is removed.
-func (c *Curator) carry(ctx context.Context, layer page.Hash) error {
+func (c *Maintainer) carry(ctx context.Context, layer page.Hash) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -110,7 +110,7 @@ func (g *Gateway) hear(ctx context.Context, l *link, m access.Message) {
 	switch {
 	case begin:
 		token := string(m.Body)
-		g.errands.Go(func() { g.enter(ctx, l, token) })
+		g.tasks.Go(func() { g.enter(ctx, l, token) })
 	case stage == entering:
 		g.tell(l, access.Message{Verb: access.Pending})
 	case stage == over:

@@ -60,10 +60,10 @@ type Config struct {
 
 // A Gateway is one node's part. Its methods are safe for concurrent use.
 type Gateway struct {
-	cfg     Config
-	self    cluster.Node
-	errands sync.WaitGroup // started only by the reader of the socket
-	host    host
+	cfg   Config
+	self  cluster.Node
+	tasks sync.WaitGroup // started only by the reader of the socket
+	host  host
 
 	mu        sync.Mutex // guards links, and the fields of each that say so
 	links     map[access.ID]*link
@@ -93,7 +93,7 @@ func New(cfg Config) *Gateway {
 
 // Run takes clients until ctx ends, which is no error. It closes the socket.
 func (g *Gateway) Run(ctx context.Context) error {
-	defer g.errands.Wait()
+	defer g.tasks.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	hellos := make(chan hello, maxHellos)
 	group.Go(func() error { return g.read(ctx, hellos) })

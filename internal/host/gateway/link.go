@@ -81,7 +81,7 @@ func (g *Gateway) passIn(ctx context.Context, l *link, packet []byte) {
 	if late && !l.looking {
 		l.looking = true
 		kept := bytes.Clone(packet)
-		g.errands.Go(func() { g.look(ctx, l, kept) })
+		g.tasks.Go(func() { g.look(ctx, l, kept) })
 	}
 	g.mu.Unlock()
 	if host != "" {

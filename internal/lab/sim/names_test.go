@@ -135,7 +135,7 @@ func (s stage) find(from *node, name string) (host cluster.Node, err error) {
 	return host, err
 }
 
-func TestMusterReadsRollsOfManyMessages(t *testing.T) {
+func TestNameSyncReadsRollsOfManyMessages(t *testing.T) {
 	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: defaultFailover}, 1, func(s stage) {
 		const names = 500
 		for i := range names {

@@ -19,7 +19,7 @@ const (
 	restWithin = 30 * time.Second
 	restPoll   = 100 * time.Millisecond
 
-	// silence outlasts the longest wait between an errand's repeats.
+	// silence outlasts the longest wait between a task's repeats.
 	silence = 2200 * time.Millisecond
 )
 
@@ -47,7 +47,7 @@ func (w *world) rest() {
 	}
 }
 
-// finish rests, and then checks that nothing is left behind: no process, no folder and no errand.
+// finish rests, and then checks that nothing is left behind: no process, no folder and no task.
 func (w *world) finish() {
 	w.rest()
 	for _, d := range w.desktops {
@@ -112,7 +112,7 @@ func (n *node) unrest() error {
 		return errors.New("a copy still waits to be erased")
 	}
 	if len(state.Directory.Awaited) > 0 {
-		return fmt.Errorf("its muster waits for %v", state.Directory.Awaited)
+		return fmt.Errorf("its name sync waits for %v", state.Directory.Awaited)
 	}
 	for _, peer := range n.w.site(n.site) {
 		if !peer.trouble.declaredLost && !state.Live(cluster.Member{Node: peer.name, Incarnation: peer.incarnation}) {

@@ -113,9 +113,9 @@ func (t *transfer) rehearse(ctx context.Context) (e Estimate, err error) {
 	return e, err
 }
 
-// A sighting is a glimpse, and the round trip of the stream that it came on.
+// A sighting is a peekReply, and the round trip of the stream that it came on.
 type sighting struct {
-	glimpse
+	peekReply
 	rtt time.Duration
 }
 
@@ -129,7 +129,7 @@ func (t *transfer) peek(ctx context.Context) (seen sighting, err error) {
 		}
 		var answer any
 		switch answer, err = t.greet(ctx, peek{t.hello(ledger.Coming)}); answer := answer.(type) {
-		case glimpse:
+		case peekReply:
 			defer t.part()
 			socket, err := t.session.stream.Stats()
 			return sighting{answer, socket.MinRTT}, cmp.Or(err, t.adopt(answer.Roots))

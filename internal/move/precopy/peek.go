@@ -19,7 +19,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	if err := h.check(in.Site.Record(in.name).Spec, in.local); err != nil {
 		return nil, err
 	}
-	answer := glimpse{Rate: in.Link.Policy().Goodput()}
+	answer := peekReply{Rate: in.Link.Policy().Goodput()}
 	held := trees{hashtree.New(page.Count(h.Spec.DiskBytes)), hashtree.New(page.Count(h.Spec.MemoryBytes))}
 	var keeper cluster.Node
 	var keeps bool

@@ -30,7 +30,7 @@ type (
 		Load     bool  // as in step
 	}
 
-	// peek asks what a hello would find, and changes nothing. It is answered with glimpse, redirect or refusal. No step may follow.
+	// peek asks what a hello would find, and changes nothing. It is answered with peekReply, redirect or refusal. No step may follow.
 	peek struct{ Hello hello }
 
 	// describe asks for the children of some branches of a volume's tree. It comes before any step.
@@ -82,7 +82,7 @@ type (
 		Roots    [volumes]page.Hash
 	}
 
-	glimpse struct {
+	peekReply struct {
 		Roots [volumes]page.Hash
 		Rate  int64       // that the receiver's uplink leaves for flows
 		Lacks []page.Hash // layers that its site would have to fetch
@@ -141,7 +141,7 @@ func refuse(format string, args ...any) refusal {
 var frames = wire.NewUnion(map[byte]any{
 	1: hello{}, 2: describe{}, 3: step{}, 4: bye{}, 5: peek{},
 	20: welcome{}, 21: redirect{}, 22: refusal{}, 23: described{}, 24: applied{}, 25: loaded{}, 26: farewell{}, 27: working{},
-	28: missed{}, 29: glimpse{},
+	28: missed{}, 29: peekReply{},
 })
 
 func unexpected(frame any, err error) error {

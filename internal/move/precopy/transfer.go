@@ -200,7 +200,7 @@ func (t *transfer) hello(worth float64) hello {
 	}
 }
 
-// greet returns the answer to a hello or a peek. The session stays open only after a welcome or a glimpse.
+// greet returns the answer to a hello or a peek. The session stays open only after a welcome or a peekReply.
 func (t *transfer) greet(ctx context.Context, h any) (any, error) {
 	stream, err := t.streams.get(ctx, t.keeper)
 	if err != nil {
@@ -209,7 +209,7 @@ func (t *transfer) greet(ctx context.Context, h any) (any, error) {
 	t.session = newSession(ctx, stream, t.flow)
 	answer, err := t.session.ask(h)
 	switch answer.(type) {
-	case welcome, glimpse:
+	case welcome, peekReply:
 	case redirect:
 		t.recycle()
 	default:

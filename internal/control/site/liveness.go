@@ -18,9 +18,9 @@ type Heartbeat struct {
 	Sick   bool // it cannot write to its disk
 }
 
-// The warden is how a leader judges its site's nodes. It judges only when its own lease has just been
+// The failure detector is how a leader judges its site's nodes. It judges only when its own lease has just been
 // renewed, and starts its clocks again after any break, so time without a quorum never counts (X3).
-type warden struct {
+type failureDetector struct {
 	a       *Agent
 	term    uint64
 	renewed clock.Time
@@ -37,7 +37,7 @@ type pulse struct {
 	judging  bool
 }
 
-func (w *warden) leased() {
+func (w *failureDetector) leased() {
 	a, now := w.a, w.a.now()
 	if leader := a.member.Leader(); leader != "" {
 		a.Send(leader, Heartbeat{Joined: a.joined, Sick: a.DiskError() != nil})
@@ -56,7 +56,7 @@ func (w *warden) leased() {
 	a.cfg.Loop.After(0, func() { a.member.Rebalance(w.fitness) })
 }
 
-func (w *warden) pulse(node cluster.Node) *pulse {
+func (w *failureDetector) pulse(node cluster.Node) *pulse {
 	p, joined := w.pulses[node], w.a.ledger.Nodes[node].Joined
 	if p == nil || p.joined != joined {
 		p = &pulse{joined: joined, heard: w.a.now(), well: w.a.now()}
@@ -65,7 +65,7 @@ func (w *warden) pulse(node cluster.Node) *pulse {
 	return p
 }
 
-func (w *warden) heard(node cluster.Node, h Heartbeat) {
+func (w *failureDetector) heard(node cluster.Node, h Heartbeat) {
 	if w.pulses == nil {
 		return
 	}
@@ -76,7 +76,7 @@ func (w *warden) heard(node cluster.Node, h Heartbeat) {
 	}
 }
 
-func (w *warden) judge(node cluster.Node) {
+func (w *failureDetector) judge(node cluster.Node) {
 	a, p := w.a, w.pulse(node)
 	was, silent := a.ledger.Nodes[node].Health, a.now().Sub(p.heard)
 	health := ledger.Up
@@ -96,7 +96,7 @@ func (w *warden) judge(node cluster.Node) {
 	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: silent, Term: w.term}, func(error) { p.judging = false })
 }
 
-func (w *warden) fitness(node cluster.Node) consensus.Fitness {
+func (w *failureDetector) fitness(node cluster.Node) consensus.Fitness {
 	if w.a.ledger.Removing(node) {
 		return consensus.Unfit
 	}

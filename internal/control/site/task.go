@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	errandRepeat = 100 * time.Millisecond
-	errandAtMost = 2 * time.Second // between repeats to a site that stays silent
+	taskRepeat = 100 * time.Millisecond
+	taskAtMost = 2 * time.Second // between repeats to a site that stays silent
 )
 
-// An errand is the work that a record asks of its site as a whole: settling an attempt,
+// A task is the work that a record asks of its site as a whole: settling an attempt,
 // a failover, and telling other sites. Every node tracks it, and the leader does it.
-type errand struct {
+type task struct {
 	*Agent
 	name  string
 	alarm *loop.Alarm
@@ -32,20 +32,20 @@ type errand struct {
 	failover   failover
 }
 
-func (a *Agent) runErrand(name string) {
-	rec, e := a.ledger.Desktop(name), a.errands[name]
+func (a *Agent) runTask(name string) {
+	rec, e := a.ledger.Desktop(name), a.tasks[name]
 	if _, claimed := a.ledger.Claims[name]; !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell) == 0 {
-		delete(a.errands, name)
+		delete(a.tasks, name)
 		return
 	}
 	if e == nil {
-		e = &errand{Agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
+		e = &task{Agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
 		e.alarm = loop.NewAlarm(a.cfg.Loop, func() {
-			if a.errands[name] == e {
-				a.runErrand(name)
+			if a.tasks[name] == e {
+				a.runTask(name)
 			}
 		})
-		a.errands[name] = e
+		a.tasks[name] = e
 	}
 	if e.record == nil || rec.Highest != e.record.Highest {
 		e.since = a.now()
@@ -54,7 +54,7 @@ func (a *Agent) runErrand(name string) {
 	e.run()
 }
 
-func (e *errand) run() {
+func (e *task) run() {
 	_, leading := e.member.Leading()
 	e.turn++
 	e.settle(leading)
@@ -79,11 +79,11 @@ func (e *errand) run() {
 
 // backOff returns the time until the next repeat of a message that has been unanswered for so long.
 func backOff(waited time.Duration) time.Duration {
-	return min(max(waited/8, errandRepeat), errandAtMost)
+	return min(max(waited/8, taskRepeat), taskAtMost)
 }
 
 // propose submits c unless an earlier one is in flight.
-func (e *errand) propose(c ledger.Command) {
+func (e *task) propose(c ledger.Command) {
 	if !e.proposing {
 		e.proposing = true
 		e.Propose(c, func(error) { e.proposing = false })
@@ -91,7 +91,7 @@ func (e *errand) propose(c ledger.Command) {
 }
 
 // withLost adds the replicas that an operator has declared lost to those that have answered, as empty disks (X5).
-func (e *errand) withLost(answered, replicas []cluster.Member) []cluster.Member {
+func (e *task) withLost(answered, replicas []cluster.Member) []cluster.Member {
 	for _, r := range replicas {
 		if e.ledger.LockedOut(r.Node) {
 			answered = append(slices.Clip(answered), cluster.Member{Node: r.Node})

@@ -27,9 +27,9 @@ type (
 	Purged struct{ ledger.Sighting }
 )
 
-// The sexton ends deleted desktops when their time is up, and sees their copies erased.
+// The reaper ends deleted desktops when their time is up, and sees their copies erased.
 // Every node minds its own clock and its own disk, and the leader asks the other sites.
-type sexton struct {
+type reaper struct {
 	*Agent
 	expiring, erasing *loop.Alarm
 	votes             int               // in flight
@@ -46,23 +46,23 @@ type chore struct {
 	warned     bool
 }
 
-func newSexton(a *Agent) *sexton {
-	s := &sexton{Agent: a, chores: map[string]*chore{}}
+func newReaper(a *Agent) *reaper {
+	s := &reaper{Agent: a, chores: map[string]*chore{}}
 	s.expiring, s.erasing = loop.NewAlarm(a.cfg.Loop, s.expire), loop.NewAlarm(a.cfg.Loop, s.work)
 	return s
 }
 
 // follow sets the alarms for as long as there is anything to wait for.
-func (s *sexton) follow() {
+func (s *reaper) follow() {
 	if s.joined != 0 && s.ledger.Restorable() > 0 {
 		s.expiring.In(expireEvery)
 	}
 	if s.joined != 0 && len(s.ledger.Erasures)+len(s.chores) > 0 {
-		s.erasing.In(errandRepeat)
+		s.erasing.In(taskRepeat)
 	}
 }
 
-func (s *sexton) expire() {
+func (s *reaper) expire() {
 	defer s.follow()
 	if s.votes > 0 || !s.Current() {
 		return
@@ -73,7 +73,7 @@ func (s *sexton) expire() {
 	}
 }
 
-func (s *sexton) work() {
+func (s *reaper) work() {
 	defer s.follow()
 	_, leading := s.member.Leading()
 	maps.DeleteFunc(s.chores, func(key string, c *chore) bool {
@@ -107,11 +107,11 @@ func (s *sexton) work() {
 	}
 }
 
-func (s *sexton) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.cfg.Self.Node) }
+func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.cfg.Self.Node) }
 
 // erase makes sure that this node has nothing of a desktop, and tells the ledger.
 // The replica has mostly gone by then, but only this waits for that to be durable.
-func (s *sexton) erase(e ledger.Erasure, c *chore) {
+func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	rec, d, dir := s.ledger.Desktop(e.Name), s.desktops[e.Name], s.Dir(e.Name, e.ID)
 	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.cfg.Self.Node)
 	if !wanted && (s.removing[dir] || d != nil && d.replica != nil && d.replicaID == e.ID) {
@@ -136,14 +136,14 @@ func (s *sexton) erase(e ledger.Erasure, c *chore) {
 			confirm()
 			return
 		}
-		if finish(err); !c.warned && s.now().Sub(c.since) > errandAtMost {
+		if finish(err); !c.warned && s.now().Sub(c.since) > taskAtMost {
 			c.warned = true
 			s.cfg.Log.Warn("cannot erase a deleted desktop's copy yet, and will keep trying", "desktop", e.Name, "error", err)
 		}
 	})
 }
 
-func (s *sexton) purge(from cluster.Node, p Purge) {
+func (s *reaper) purge(from cluster.Node, p Purge) {
 	rec := s.ledger.Desktop(p.Name)
 	if a := rec.Attempt; a != nil && !a.Inbound() && rec.Spec.ID == p.ID && p.Epoch > a.Epoch {
 		// It can only have been deleted elsewhere if it moved. The verdict may never come, and it must not resume here then.
@@ -155,7 +155,7 @@ func (s *sexton) purge(from cluster.Node, p Purge) {
 	}
 }
 
-func (s *sexton) purged(from cluster.Node, p Purged) {
+func (s *reaper) purged(from cluster.Node, p Purged) {
 	if e, _ := s.ledger.Erasure(p.Name, p.ID); slices.Contains(e.Sites, from.Site()) {
 		s.Propose(ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
 	}

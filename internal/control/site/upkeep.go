@@ -11,7 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-const stewardRepeat = 200 * time.Millisecond
+const orderRepeat = 200 * time.Millisecond
 
 // The messages by which an order to pause or resume moves reaches a site that was cut off when it was given. Any node answers for its site.
 type (
@@ -22,30 +22,30 @@ type (
 	PausedHeard struct{ Issued time.Time }
 )
 
-// The steward carries out operators' standing orders. All that it needs is in the ledger. Every node keeps the alarms, and the leader acts.
-type steward struct {
+// The order runner carries out operators' standing orders. All that it needs is in the ledger. Every node keeps the alarms, and the leader acts.
+type orderRunner struct {
 	*Agent
 	draining, telling *loop.Alarm
 	proposals         int // in flight
 }
 
-func newSteward(a *Agent) *steward {
-	s := &steward{Agent: a}
+func newOrderRunner(a *Agent) *orderRunner {
+	s := &orderRunner{Agent: a}
 	s.draining, s.telling = loop.NewAlarm(a.cfg.Loop, s.drain), loop.NewAlarm(a.cfg.Loop, s.tell)
 	return s
 }
 
 // follow sets the alarms for as long as there are orders.
-func (s *steward) follow() {
+func (s *orderRunner) follow() {
 	if s.joined != 0 && len(s.ledger.Drains) > 0 {
-		s.draining.In(stewardRepeat)
+		s.draining.In(orderRepeat)
 	}
 	if s.joined != 0 && len(s.ledger.OwedPauses) > 0 {
-		s.telling.In(heraldRepeat)
+		s.telling.In(announceRepeat)
 	}
 }
 
-func (s *steward) drain() {
+func (s *orderRunner) drain() {
 	defer s.follow()
 	if _, leading := s.member.Leading(); !leading || s.proposals > 0 || !s.Current() {
 		return
@@ -63,11 +63,11 @@ func (s *steward) drain() {
 	}
 }
 
-func (s *steward) mayLead(node cluster.Node) bool {
+func (s *orderRunner) mayLead(node cluster.Node) bool {
 	return s.member.Votes(node) && s.ledger.Nodes[node].Health == ledger.Up && !s.ledger.Draining(node)
 }
 
-func (s *steward) tell() {
+func (s *orderRunner) tell() {
 	defer s.follow()
 	if _, leading := s.member.Leading(); leading {
 		for _, site := range slices.Sorted(maps.Keys(s.ledger.OwedPauses)) {
@@ -76,7 +76,7 @@ func (s *steward) tell() {
 	}
 }
 
-func (s *steward) paused(from cluster.Node, msg Paused) {
+func (s *orderRunner) paused(from cluster.Node, msg Paused) {
 	if !s.Current() {
 		return
 	}
@@ -87,7 +87,7 @@ func (s *steward) paused(from cluster.Node, msg Paused) {
 	})
 }
 
-func (s *steward) pausedHeard(from cluster.Node, msg PausedHeard) {
+func (s *orderRunner) pausedHeard(from cluster.Node, msg PausedHeard) {
 	if _, owed := s.ledger.OwedPauses[from.Site()]; owed {
 		s.Propose(ledger.PauseDelivered{Site: from.Site(), Issued: msg.Issued}, nil)
 	}

@@ -18,19 +18,19 @@ import (
 // probeWithin leaves time for a probe's repeats, and for a site's other gateways.
 const probeWithin = time.Second
 
-// A helm carries out a policy's orders. Its fields belong to the goroutine of run.
-type helm struct {
+// A driver carries out a policy's orders. Its fields belong to the goroutine of run.
+type driver struct {
 	*Session
 	policy    *policy.Policy
 	place     gateway.Place
 	reports   chan func()
-	errands   sync.WaitGroup
+	tasks     sync.WaitGroup
 	supersede context.CancelFunc // the latest move
 	silence   silence
 }
 
-func newHelm(s *Session, d *apiv1.Desktop) *helm {
-	h := &helm{Session: s, reports: make(chan func()), supersede: func() {}}
+func newDriver(s *Session, d *apiv1.Desktop) *driver {
+	h := &driver{Session: s, reports: make(chan func()), supersede: func() {}}
 	h.place = gateway.Place{Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch())}
 	h.policy = policy.New(s.gateway.Sites(), s.gateway.Gateway().Site(), h.place.Site, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if s.cfg.Stay {
@@ -39,8 +39,8 @@ func newHelm(s *Session, d *apiv1.Desktop) *helm {
 	return h
 }
 
-func (h *helm) run(ctx context.Context) {
-	defer h.errands.Wait()
+func (h *driver) run(ctx context.Context) {
+	defer h.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.notify(Event{Kind: Located, Site: h.place.Site})
@@ -62,7 +62,7 @@ func (h *helm) run(ctx context.Context) {
 	}
 }
 
-func (h *helm) locate(place gateway.Place) {
+func (h *driver) locate(place gateway.Place) {
 	if place.Epoch < h.place.Epoch {
 		return
 	}
@@ -76,29 +76,29 @@ func (h *helm) locate(place gateway.Place) {
 	}
 }
 
-func (h *helm) tick(ctx context.Context) {
+func (h *driver) tick(ctx context.Context) {
 	h.listen(ctx)
 	orders := h.policy.Tick()
 	for _, site := range orders.Probe {
-		h.errands.Go(func() { h.probe(ctx, site) })
+		h.tasks.Go(func() { h.probe(ctx, site) })
 	}
 	if orders.Use != "" {
-		h.errands.Go(func() { h.use(ctx, orders.Use) })
+		h.tasks.Go(func() { h.use(ctx, orders.Use) })
 	}
 	if orders.Hint != "" {
-		h.errands.Go(func() { h.hint(ctx, orders.Hint) })
+		h.tasks.Go(func() { h.hint(ctx, orders.Hint) })
 	}
 	if orders.Move != "" {
 		h.supersede()
 		latest, cancel := context.WithCancel(ctx)
 		h.supersede = cancel
 		from := h.place.Epoch
-		h.errands.Go(func() { h.move(ctx, latest, orders.Move, from) })
+		h.tasks.Go(func() { h.move(ctx, latest, orders.Move, from) })
 	}
 }
 
 // report has run call f, unless ctx ends first.
-func (h *helm) report(ctx context.Context, f func()) {
+func (h *driver) report(ctx context.Context, f func()) {
 	select {
 	case h.reports <- func() {
 		if ctx.Err() == nil {
@@ -109,7 +109,7 @@ func (h *helm) report(ctx context.Context, f func()) {
 	}
 }
 
-func (h *helm) probe(ctx context.Context, site cluster.Site) {
+func (h *driver) probe(ctx context.Context, site cluster.Site) {
 	brief, cancel := context.WithTimeout(ctx, probeWithin)
 	defer cancel()
 	if trip, err := h.gateway.Probe(brief, site); err == nil {
@@ -119,7 +119,7 @@ func (h *helm) probe(ctx context.Context, site cluster.Site) {
 	}
 }
 
-func (h *helm) use(ctx context.Context, site cluster.Site) {
+func (h *driver) use(ctx context.Context, site cluster.Site) {
 	err := h.gateway.Use(ctx, site)
 	h.report(ctx, func() {
 		if h.policy.Using(h.gateway.Gateway().Site()); err == nil {
@@ -128,7 +128,7 @@ func (h *helm) use(ctx context.Context, site cluster.Site) {
 	})
 }
 
-func (h *helm) hint(ctx context.Context, site cluster.Site) {
+func (h *driver) hint(ctx context.Context, site cluster.Site) {
 	_, err := h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site)})
 	h.report(ctx, func() {
 		if err != nil {
@@ -141,7 +141,7 @@ func (h *helm) hint(ctx context.Context, site cluster.Site) {
 
 // move asks for a move of the desktop, which was in the given epoch, and sees it to its end.
 // Once a later move has been ordered, latest ends. Then all that still matters of this one is whether it arrived.
-func (h *helm) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch) {
+func (h *driver) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch) {
 	answer, err := h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to)})
 	move := answer.GetMove()
 	if err == nil && move.GetState() != apiv1.MoveState_MOVE_STATE_SKIPPED {
@@ -167,7 +167,7 @@ func (h *helm) move(ctx, latest context.Context, to cluster.Site, from cluster.E
 	}
 }
 
-func (h *helm) arrive(to cluster.Site, from cluster.Epoch) {
+func (h *driver) arrive(to cluster.Site, from cluster.Epoch) {
 	switch {
 	case h.place.Site == to:
 	case h.place.Epoch == from: // no packet has come from there yet, and a stopped desktop sends none
@@ -178,6 +178,6 @@ func (h *helm) arrive(to cluster.Site, from cluster.Epoch) {
 }
 
 // ticks rounds up.
-func (h *helm) ticks(d time.Duration) policy.Ticks {
+func (h *driver) ticks(d time.Duration) policy.Ticks {
 	return policy.Ticks((d + h.cfg.Interval - 1) / h.cfg.Interval)
 }

@@ -15,7 +15,7 @@ import (
 // scrubRate is how many bytes a second the background scrub reads.
 const scrubRate = 16 << 20
 
-// Care says how a Curator looks after a depot.
+// Care says how a Maintainer looks after a depot.
 type Care struct {
 	// Read calls f with the site's ledger and reports true, unless this node's copy may be out of date.
 	Read func(f func(*ledger.State)) bool
@@ -25,21 +25,21 @@ type Care struct {
 	Log          *slog.Logger
 }
 
-// A Curator does a depot's background work: rollouts, scrubbing and collection.
-type Curator struct {
+// A Maintainer does a depot's background work: rollouts, scrubbing and collection.
+type Maintainer struct {
 	Care
 	depot *Depot
 }
 
-// NewCurator tells other nodes which layers this one lacks. It does nothing else until it is run.
-func NewCurator(d *Depot, care Care) *Curator {
-	c := &Curator{care, d}
+// NewMaintainer tells other nodes which layers this one lacks. It does nothing else until it is run.
+func NewMaintainer(d *Depot, care Care) *Maintainer {
+	c := &Maintainer{care, d}
 	d.transport.Handle(lackService, c.tellLacks)
 	return c
 }
 
 // Run works until ctx ends.
-func (c *Curator) Run(ctx context.Context) error {
+func (c *Maintainer) Run(ctx context.Context) error {
 	ctx = image.Unhurried(ctx)
 	var jobs sync.WaitGroup
 	jobs.Go(func() { c.rollOut(ctx) })
@@ -53,7 +53,7 @@ func (c *Curator) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *Curator) scrub(ctx context.Context) {
+func (c *Maintainer) scrub(ctx context.Context) {
 	held, err := c.depot.List()
 	if err != nil {
 		c.Log.Error("cannot list the layers to scrub", "error", err)

@@ -28,19 +28,19 @@ const (
 	maxChecks = 32
 )
 
-// doorman lets no handler see a user's request until the token has been checked against the desktop that it names.
-type doorman struct {
+// userAuth lets no handler see a user's request until the token has been checked against the desktop that it names.
+type userAuth struct {
 	admit func(ctx context.Context, desktop string) error
 
 	mu       sync.Mutex
 	checking map[string]int // by address
 }
 
-func newDoorman(admit func(ctx context.Context, desktop string) error) *doorman {
-	return &doorman{admit: admit, checking: map[string]int{}}
+func newUserAuth(admit func(ctx context.Context, desktop string) error) *userAuth {
+	return &userAuth{admit: admit, checking: map[string]int{}}
 }
 
-func (d *doorman) count(address string, change int) int {
+func (d *userAuth) count(address string, change int) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.checking[address] += change; d.checking[address] == 0 {
@@ -49,7 +49,7 @@ func (d *doorman) count(address string, change int) int {
 	return d.checking[address]
 }
 
-func (d *doorman) check(ctx context.Context, request any) error {
+func (d *userAuth) check(ctx context.Context, request any) error {
 	c := callerOf(ctx)
 	if !c.isUser() {
 		return nil
@@ -65,7 +65,7 @@ func (d *doorman) check(ctx context.Context, request any) error {
 	return d.admit(context.WithoutCancel(ctx), named.GetName()) // it ends within seconds, and hanging up must not free its place
 }
 
-func (d *doorman) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+func (d *userAuth) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if err := d.check(ctx, request.Any()); err != nil {
 			return nil, err
@@ -74,13 +74,13 @@ func (d *doorman) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (d *doorman) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+func (d *userAuth) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		return next(ctx, checkedStream{conn, func(request any) error { return d.check(ctx, request) }})
 	}
 }
 
-func (*doorman) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+func (*userAuth) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
 }
 

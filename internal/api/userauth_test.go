@@ -40,7 +40,7 @@ func TestAUserMayCallOnlyTheseProcedures(t *testing.T) {
 func TestOneAddressCannotKeepManyTokensUnderCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, id := pki.NewUserToken(time.Now())
-		d := newDoorman(func(ctx context.Context, _ string) error { return pause(ctx, refuseAfter, nil) })
+		d := newUserAuth(func(ctx context.Context, _ string) error { return pause(ctx, refuseAfter, nil) })
 		hungUp, cancel := context.WithCancel(t.Context())
 		cancel()
 		check := func(address string) error {

@@ -11,28 +11,28 @@ import (
 
 const maxRoll = 128 // sightings in one message
 
-// The messages of a muster (N2). Any node answers for its site, once its ledger has the same View.
+// The messages of a name sync (N2). Any node answers for its site, once its ledger has the same View.
 type (
-	// Muster asks what a site knows of the names, after the given one, that the sender's site is a registrar of.
-	Muster struct {
+	// ListNames asks what a site knows of the names, after the given one, that the sender's site is a registrar of.
+	ListNames struct {
 		View  uint64
 		After string
 	}
 
-	// Mustered answers it. A roll of fewer than maxRoll is the last.
-	Mustered struct {
-		Muster
+	// NameList answers it. A roll of fewer than maxRoll is the last.
+	NameList struct {
+		ListNames
 		Roll []ledger.Sighting
 	}
 )
 
-// A muster is the reading of other sites' rolls. Every node keeps the alarm, and the leader asks.
-type muster struct {
+// A nameSync is the reading of other sites' rolls. Every node keeps the alarm, and the leader asks.
+type nameSync struct {
 	*Agent
 	alarm *loop.Alarm
 	view  uint64
 	began clock.Time
-	parts map[cluster.Site]*rollCall // nil while there is no muster
+	parts map[cluster.Site]*rollCall // nil while there is no nameSync
 }
 
 type rollCall struct {
@@ -40,8 +40,8 @@ type rollCall struct {
 	proposing bool
 }
 
-// follow starts a muster that the ledger has begun, and forgets one that it has ended.
-func (m *muster) follow() {
+// follow starts a name sync that the ledger has begun, and forgets one that it has ended.
+func (m *nameSync) follow() {
 	switch dir := m.ledger.Directory; {
 	case len(dir.Awaited) == 0:
 		m.parts = nil
@@ -51,7 +51,7 @@ func (m *muster) follow() {
 	}
 }
 
-func (m *muster) repeat() {
+func (m *nameSync) repeat() {
 	if m.parts == nil || m.joined == 0 {
 		return
 	}
@@ -63,24 +63,24 @@ func (m *muster) repeat() {
 	m.alarm.In(backOff(m.now().Sub(m.began)))
 }
 
-func (m *muster) ask(site cluster.Site) {
+func (m *nameSync) ask(site cluster.Site) {
 	if m.parts[site] == nil {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.sendSite(site, m.cfg.Rand.IntN(1<<16), Muster{m.view, call.after})
+		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after})
 	}
 }
 
-func (m *muster) asked(from cluster.Node, q Muster) {
+func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	if m.Current() && q.View == m.ledger.Directory.View {
-		m.Send(from, Mustered{q, m.ledger.Roll(from.Site(), q.After, maxRoll)})
+		m.Send(from, NameList{q, m.ledger.Roll(from.Site(), q.After, maxRoll)})
 	}
 }
 
-func (m *muster) answered(site cluster.Site, msg Mustered) {
+func (m *nameSync) answered(site cluster.Site, msg NameList) {
 	call := m.parts[site]
-	if call == nil || call.proposing || msg.Muster != (Muster{m.view, call.after}) || len(msg.Roll) > maxRoll {
+	if call == nil || call.proposing || msg.ListNames != (ListNames{m.view, call.after}) || len(msg.Roll) > maxRoll {
 		return
 	}
 	last := len(msg.Roll) < maxRoll
@@ -93,10 +93,10 @@ func (m *muster) answered(site cluster.Site, msg Mustered) {
 	})
 }
 
-// Mustering returns for how long this node has known of a muster that has not ended.
-func (a *Agent) Mustering() time.Duration {
-	if a.muster.parts == nil {
+// SyncingNames returns for how long this node has known of a name sync that has not ended.
+func (a *Agent) SyncingNames() time.Duration {
+	if a.nameSync.parts == nil {
 		return 0
 	}
-	return a.now().Sub(a.muster.began)
+	return a.now().Sub(a.nameSync.began)
 }

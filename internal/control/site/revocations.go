@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	heraldRepeat   = time.Second
+	announceRepeat = time.Second
 	maxRevocations = 128 // in one message
 )
 
@@ -23,8 +23,8 @@ type (
 	RevokedHeard struct{ Revocations []ledger.Revocation }
 )
 
-// herald repeats the revocations that the site owes to others. Every node keeps the alarm, and the leader sends.
-func (a *Agent) herald() {
+// announceRevocations repeats the revocations that the site owes to others. Every node keeps the alarm, and the leader sends.
+func (a *Agent) announceRevocations() {
 	owed := a.ledger.Revoked.Owed
 	if len(owed) == 0 || a.joined == 0 {
 		return
@@ -35,7 +35,7 @@ func (a *Agent) herald() {
 			a.sendSite(site, a.cfg.Rand.IntN(1<<16), Revoked{slices.Clone(some)})
 		}
 	}
-	a.heraldAlarm.In(heraldRepeat)
+	a.announceAlarm.In(announceRepeat)
 }
 
 func (a *Agent) revoked(from cluster.Node, msg Revoked) {
