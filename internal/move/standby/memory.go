@@ -76,6 +76,20 @@ func (c cached) release() {
 	}
 }
 
+// inImage is stored in place of a page that the image has. It is not valid S2, so it never unpacks.
+var inImage = []byte{0xff}
+
+// pack returns the block to store, which may alias room and c's content.
+func (c cached) pack(n page.Number, room *[store.PackRoom]byte) store.Block {
+	switch {
+	case c.content != nil:
+		return store.PackIn(room, n, c.hash, c.content[:])
+	case c.hash == page.Absent:
+		return store.Block{Number: n}
+	}
+	return store.Block{Number: n, Hash: c.hash, Data: inImage}
+}
+
 func newMemory(s *store.Store, img *image.Image, log *slog.Logger) *Memory {
 	m := &Memory{store: s, image: img, log: log, tree: s.Tree(), fresh: map[page.Number]cached{}, wake: make(chan struct{}, 1), done: make(chan struct{})}
 	m.room = sync.NewCond(&m.mu)
@@ -188,7 +202,7 @@ func (m *Memory) readStored(numbers []page.Number, indexes []int, hashes []page.
 		return false
 	}
 	for j, i := range indexes {
-		if blocks[j].Hash != hashes[i] || !unpack(blocks[j], dst(i)) {
+		if blocks[j].Hash != hashes[i] || blocks[j].Unpack(dst(i)) != nil {
 			return false
 		}
 	}
@@ -255,10 +269,10 @@ func (m *Memory) rouse() {
 // write syncs as it goes, so that the disk never has much to flush when a desktop's write needs it.
 func (m *Memory) write(batch map[page.Number]cached) error {
 	for numbers := range slices.Chunk(slices.Sorted(maps.Keys(batch)), appendPages) {
-		blocks, room := make([]store.Block, len(numbers)), page.Borrow(2*len(numbers))
+		blocks, room := make([]store.Block, len(numbers)), page.Borrow(len(numbers)*store.PackRoom/page.Size)
 		_ = parallel.Chunks(len(numbers), packChunk, func(from, to int) error {
 			for i := from; i < to; i++ {
-				blocks[i] = batch[numbers[i]].pack(numbers[i], room[2*i*page.Size:][:2*page.Size])
+				blocks[i] = batch[numbers[i]].pack(numbers[i], (*[store.PackRoom]byte)(room[i*store.PackRoom:]))
 			}
 			return nil
 		})

@@ -24,19 +24,31 @@ type Block struct {
 // maxPacked is the longest encoding that saves enough to be worth decoding on every read.
 const maxPacked = page.Size * 7 / 8
 
-// rooms holds buffers that the encoding of any page fits in.
-var rooms = sync.Pool{New: func() any { return new([2 * page.Size]byte) }}
+// PackRoom is a size that the encoding of any page fits in.
+const PackRoom = 2 * page.Size
+
+var rooms = sync.Pool{New: func() any { return new([PackRoom]byte) }}
 
 // Pack makes the block for page n, whose content has the hash h, compressing it
 // if that is worthwhile. The block may alias content. Pack is safe for concurrent use.
 func Pack(n page.Number, h page.Hash, content []byte) Block {
+	room := rooms.Get().(*[PackRoom]byte)
+	defer rooms.Put(room)
+	b := PackIn(room, n, h, content)
+	if len(b.Data) < len(content) {
+		b.Data = bytes.Clone(b.Data)
+	}
+	return b
+}
+
+// PackIn is Pack without an allocation. The block may alias room as well as content.
+// It compresses with S2, which is several times faster than zstd in both directions.
+func PackIn(room *[PackRoom]byte, n page.Number, h page.Hash, content []byte) Block {
 	if !hasData(h) {
 		return Block{Number: n, Hash: h}
 	}
-	room := rooms.Get().(*[2 * page.Size]byte)
-	defer rooms.Put(room)
 	if encoded := s2.Encode(room[:], content); len(encoded) <= maxPacked {
-		content = bytes.Clone(encoded)
+		content = encoded
 	}
 	return Block{Number: n, Hash: h, Data: content}
 }

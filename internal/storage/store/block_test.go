@@ -35,8 +35,12 @@ func FuzzUnpack(f *testing.F) {
 		f.Add(b.Data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		dst := make([]byte, 2*page.Size)
-		_ = Block{Hash: page.Hash{1}, Data: data}.Unpack(dst)
+		b := Block{Hash: page.Hash{1}, Data: data}
+		dst, other := make([]byte, 2*page.Size), bytes.Repeat([]byte{0xff}, page.Size)
+		if b.Unpack(dst) == nil {
+			require.NoError(t, b.Unpack(other))
+			require.Equal(t, dst[:page.Size], other, "some of what the page held before is left")
+		}
 		require.True(t, page.IsZero(dst[page.Size:]), "wrote past the page")
 	})
 }
