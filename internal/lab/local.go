@@ -85,7 +85,7 @@ func (l local) start(ctx context.Context, abort context.CancelCauseFunc) (bed, f
 
 // Testbed returns the cluster that a scenario needs, in dir, with no images.
 func Testbed(s *scenario.Scenario, dir string) testbed.Options {
-	options := testbed.Options{Dir: dir, FailoverAfter: s.FailoverAfter, Seed: s.Rand("links").Uint64()}
+	options := testbed.Options{Dir: dir, FailoverAfter: s.FailoverAfter, TimeScale: s.TimeScale, Seed: s.Rand("links").Uint64()}
 	for _, site := range s.Sites {
 		options.Sites = append(options.Sites, testbed.Site{Name: site.Name, Nodes: site.Nodes, Link: network.Link{
 			Mbit: site.UplinkMbit, Queue: site.Queue, Delay: site.Delay, Jitter: site.Jitter,

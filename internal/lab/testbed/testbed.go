@@ -51,6 +51,7 @@ type Options struct {
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
 	Env           []string
 	FailoverAfter time.Duration // zero means the nodes' default
+	TimeScale     float64       // likewise
 	LogLevel      slog.Level
 	Seed          uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
@@ -154,7 +155,7 @@ func (c *Cluster) configure() error {
 			n := c.addNode(name, api)
 			settings = append(settings, config.LocalNode{Address: address, API: api, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
-				FailoverAfter: config.Duration(c.options.FailoverAfter), LogLevel: c.options.LogLevel,
+				FailoverAfter: config.Duration(c.options.FailoverAfter), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), SharedLayers: s.SharedLayers,
 			}})
 		}

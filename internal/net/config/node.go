@@ -28,6 +28,12 @@ const (
 	authorityDir = "authority"
 )
 
+// The bounds of [Node.TimeScale].
+const (
+	MinTimeScale = 0.001
+	MaxTimeScale = 100_000
+)
+
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
 	accelerators = []string{"tcg", "kvm"}
@@ -54,6 +60,7 @@ type Node struct {
 	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
 	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
 	QEMUAccel     string       `toml:"qemu_accel,omitempty"`     // "tcg" for software emulation, or "kvm"
+	TimeScale     float64      `toml:"time_scale,omitempty"`     // true seconds that one second stands for in the user's day; never scales round trips, leases or the freeze
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
 	LogFormat     string       `toml:"log_format,omitempty"`     // "json", or else text
 	MetricsListen string       `toml:"metrics_listen,omitempty"` // serves metrics and health in plain HTTP to all who reach it; empty for none
@@ -81,6 +88,7 @@ func Defaults() (Node, error) {
 		Tracker:       "auto",
 		QEMU:          "qemu-system-x86_64",
 		QEMUAccel:     "tcg",
+		TimeScale:     1,
 	}, nil
 }
 
@@ -118,6 +126,8 @@ func (n *Node) check() error {
 		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
 	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
 		return errors.New("scrub_every and collect_after must be at least 1m")
+	case !(n.TimeScale >= MinTimeScale && n.TimeScale <= MaxTimeScale):
+		return fmt.Errorf("time_scale is %v, and must be from %v to %v", n.TimeScale, MinTimeScale, MaxTimeScale)
 	case n.Memory == 0:
 		return errors.New("memory must be above zero")
 	case !slices.Contains([]string{"", "text", "json"}, n.LogFormat):
