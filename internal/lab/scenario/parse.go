@@ -64,7 +64,7 @@ func (p *parser) read(t *table) {
 	p.Name = t.text("name", "")
 	p.Seed = typed(t, "seed", int64(1), "a whole number")
 	p.FailoverAfter = t.duration("failover_after", 3*time.Second, time.Millisecond)
-	p.TimeScale = t.number("time_scale", 1, 0.001, 100_000)
+	p.TimeScale = t.number("time_scale", 1, config.MinTimeScale, config.MaxTimeScale)
 
 	for _, site := range t.subs("site") {
 		p.readSite(site)
@@ -189,11 +189,7 @@ func (p *parser) readPhase(t *table) {
 		phase.profiles[g] = next
 	}
 	for _, churn := range t.subs("churn") {
-		phase.Churns = append(phase.Churns, Churn{
-			Group:          lookUp(churn, "group", "group", p.groups),
-			MemoryPercent:  churn.number("memory_percent", 0, 0, 100),
-			OverlayPercent: churn.number("overlay_percent", 0, 0, 100),
-		})
+		phase.Churns = append(phase.Churns, p.readChurn(churn))
 	}
 	for _, move := range t.subs("move") {
 		phase.Moves = append(phase.Moves, p.readMove(move))
@@ -204,18 +200,37 @@ func (p *parser) readPhase(t *table) {
 	p.Phases = append(p.Phases, phase)
 }
 
-func (p *parser) readMove(t *table) *Move {
-	return &Move{
-		Notice:   t.duration("notice", 0, 0),
-		Group:    lookUp(t, "group", "group", p.groups),
-		Percent:  t.number("percent", 100, 0, 100),
-		To:       p.places(t, "to", map[string]cluster.Site{"previous": Previous, "home": Home}),
-		SiteZipf: t.number("site_zipf", 0, 0, maxSkew),
-		Sticky:   t.flag("sticky", true),
-		At:       t.duration("at", 0, 0),
-		Over:     t.duration("over", 0, 0),
-		Expect:   oneOf(t, "expect", "arrive", "refuse", "either"),
+func (p *parser) readChurn(t *table) Churn {
+	c := Churn{
+		Group:            lookUp(t, "group", "group", p.groups),
+		MemoryPercent:    t.number("memory_percent", 0, 0, 100),
+		OverlayPercent:   t.number("overlay_percent", 0, 0, 100),
+		Over:             t.duration("over", 0, 0),
+		RecurringPercent: t.number("recurring_percent", 0, 0, 100),
 	}
+	if c.RecurringPercent > 0 && c.Over == 0 {
+		t.fail("recurring_percent", "needs over, the span in which the writes recur")
+	}
+	return c
+}
+
+func (p *parser) readMove(t *table) *Move {
+	m := &Move{
+		Notice:     t.duration("notice", 0, 0),
+		Group:      lookUp(t, "group", "group", p.groups),
+		Percent:    t.number("percent", 100, 0, 100),
+		To:         p.places(t, "to", map[string]cluster.Site{"previous": Previous, "home": Home}),
+		SiteZipf:   t.number("site_zipf", 0, 0, maxSkew),
+		Sticky:     t.flag("sticky", true),
+		At:         t.duration("at", 0, 0),
+		Over:       t.duration("over", 0, 0),
+		Expect:     oneOf(t, "expect", "arrive", "refuse", "either"),
+		WrongHints: t.number("wrong_hints", 0, 0, maxSites),
+	}
+	if m.WrongHints > 0 && len(p.Sites) < 3 {
+		t.fail("wrong_hints", "needs a third site, besides the two ends of a move")
+	}
+	return m
 }
 
 func (p *parser) readFault(t *table) *Fault {

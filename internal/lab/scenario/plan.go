@@ -38,6 +38,9 @@ type Request struct {
 	To      cluster.Site  // a site, or Previous
 	Notice  time.Duration // how long before it the cluster gets a hint; zero for none
 	Expect  string
+
+	wrongHints int
+	hintSeed   uint64 // draws their sites
 }
 
 // Key derives a secret from the seed and some labels.
@@ -87,6 +90,7 @@ func (p *Plan) Requests(phase *Phase, repeat int) []Request {
 	var requests []Request
 	for entry, move := range phase.Moves {
 		rng := p.Rand("move", slices.Index(p.Phases, phase), repeat, entry)
+		hints := p.Rand("hints", slices.Index(p.Phases, phase), repeat, entry)
 		members := p.members[move.Group]
 		for _, i := range rng.Perm(len(members))[:int(math.Round(float64(len(members))*move.Percent/100))] {
 			d := members[i]
@@ -98,7 +102,10 @@ func (p *Plan) Requests(phase *Phase, repeat int) []Request {
 			if to == Home {
 				to = d.Home
 			}
-			requests = append(requests, Request{Desktop: d, At: at, To: to, Notice: move.Notice, Expect: move.Expect})
+			requests = append(requests, Request{
+				Desktop: d, At: at, To: to, Notice: move.Notice, Expect: move.Expect,
+				wrongHints: int(move.WrongHints + hints.Float64()), hintSeed: hints.Uint64(),
+			})
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b Request) int { return cmp.Compare(a.At, b.At) })

@@ -67,12 +67,28 @@ type Phase struct {
 	profiles map[*Group]*profile
 }
 
-// A Churn is use that a group's desktops do all at once, before a phase's clock starts.
+// A Churn is hours of use by a group's desktops: a share of their pages and blocks, each rewritten whole.
 type Churn struct {
 	Group          *Group
 	MemoryPercent  float64
 	OverlayPercent float64
+
+	// Over spreads the writes evenly over this span from the phase's start.
+	// If it is zero, they are all written before the phase's clock starts.
+	Over time.Duration
+
+	// RecurringPercent is the share of those pages and blocks that are written again until Over has passed.
+	// Once one has been written, its next write comes at random, after [Scenario.RecurEvery] on average.
+	RecurringPercent float64
 }
+
+// LabTime returns the time on the lab's clock that stands for a true one.
+func (s *Scenario) LabTime(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / s.TimeScale)
+}
+
+// RecurEvery is the mean time between two writes of a recurring page or block: a true hour.
+func (s *Scenario) RecurEvery() time.Duration { return s.LabTime(time.Hour) }
 
 // The destinations that depend on the desktop. They are not valid names, so no site has them.
 const (
@@ -82,14 +98,15 @@ const (
 
 // A Move asks for some of a group's desktops to move.
 type Move struct {
-	Group    *Group
-	Percent  float64
-	To       []cluster.Site
-	SiteZipf float64
-	Sticky   bool
-	At, Over time.Duration
-	Notice   time.Duration
-	Expect   string
+	Group      *Group
+	Percent    float64
+	To         []cluster.Site
+	SiteZipf   float64
+	Sticky     bool
+	At, Over   time.Duration
+	Notice     time.Duration
+	WrongHints float64 // the mean number, for each request, of hints that name some other site
+	Expect     string
 }
 
 // A Kind is a kind of fault.

@@ -38,6 +38,7 @@ func TestShippedScenarios(t *testing.T) {
 	for name, want := range map[string]int{
 		"first-move": 3, "faults": 204, "rush-hour": 120, "thirty": 31, "freeze": 240, "true-size": 3, "northlake": 3000,
 		"whole-rush": 1050, "capacity": 1040, "peak-faults": 1430,
+		"day": 262, "day-crowded": 328, "day-churned": 262, "day-lifelike": 262, "rush-wiped": 120, "rush-killed": 120, "stampede": 1500,
 	} {
 		s, err := Load(filepath.Join("../../../scenarios", name+".toml"))
 		require.NoError(t, err)
@@ -147,6 +148,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		phase + "move = [\n{ group = 'users', to = 'town' },\n{ group = 'users' }]": "line 15: phase.move.to: must name a site",
 		phase + "move = [{ group = 'users', to = ['town', 'moon'] }]":               `line 13: phase.move.to: there is no site named "moon"`,
 		phase + "move = [{ group = 'users', to = 'town', notice = '-1s' }]":         "line 13: phase.move.notice",
+		phase + "churn = [{ group = 'users', recurring_percent = 5 }]":              "line 13: phase.churn.recurring_percent",
 		phase + "length = ":                                                         "line 13:",
 	} {
 		_, err := Parse([]byte("\uFEFF" + strings.ReplaceAll(world+text, "\n", "\r\n")))
