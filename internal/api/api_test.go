@@ -19,7 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
@@ -150,7 +150,7 @@ func resident() *ledger.Desktop {
 
 func TestAMoveShowsOnlyItsOwnProgress(t *testing.T) {
 	v, m := view{Desktop: resident(), hostLive: true}, &ledger.Move{ID: "new"}
-	progress := precopy.Progress{MoveID: "old", Stage: precopy.Copying, Round: 3, Destination: []cluster.Node{"b/2", "b/1"}}
+	progress := send.Progress{MoveID: "old", Stage: send.Copying, Round: 3, Destination: []cluster.Node{"b/2", "b/1"}}
 	got := v.describeMove(m, progress)
 	require.Equal(t, apiv1.MoveState_MOVE_STATE_WAITING, got.GetState())
 	require.Zero(t, got.GetRound())

@@ -10,14 +10,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 var (
-	stages = map[precopy.Stage]apiv1.MoveState{
-		precopy.Waiting: apiv1.MoveState_MOVE_STATE_WAITING,
-		precopy.Copying: apiv1.MoveState_MOVE_STATE_COPYING,
-		precopy.Cutover: apiv1.MoveState_MOVE_STATE_CUTOVER,
+	stages = map[send.Stage]apiv1.MoveState{
+		send.Waiting: apiv1.MoveState_MOVE_STATE_WAITING,
+		send.Copying: apiv1.MoveState_MOVE_STATE_COPYING,
+		send.Cutover: apiv1.MoveState_MOVE_STATE_CUTOVER,
 	}
 	outcomes = map[ledger.Outcome]apiv1.MoveState{
 		ledger.Arrived:    apiv1.MoveState_MOVE_STATE_ARRIVED,
@@ -59,7 +59,7 @@ func (v view) replicas() []string {
 	return texts(nodes)
 }
 
-func (v view) describe(p precopy.Progress) *apiv1.Desktop {
+func (v view) describe(p send.Progress) *apiv1.Desktop {
 	d := &apiv1.Desktop{
 		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
@@ -84,7 +84,7 @@ func (v view) describe(p precopy.Progress) *apiv1.Desktop {
 }
 
 // describeMove ignores the progress unless it is of this move, and the move is pending.
-func (v view) describeMove(m *ledger.Move, p precopy.Progress) *apiv1.Move {
+func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser}
 	if r := m.Report; m.Outcome != ledger.Pending {
 		out.State, out.Reason, out.Ended = outcomes[m.Outcome], m.Reason, timestamppb.New(m.Ended)
@@ -98,7 +98,7 @@ func (v view) describeMove(m *ledger.Move, p precopy.Progress) *apiv1.Move {
 		return out
 	}
 	if p.MoveID != m.ID {
-		p = precopy.Progress{}
+		p = send.Progress{}
 	}
 	out.State, out.Reason = stages[p.Stage], p.Reason
 	out.Round, out.Attempts, out.BytesSent, out.BytesLeft = uint32(p.Round), uint32(p.Pauses), uint64(p.BytesSent), uint64(p.BytesLeft)

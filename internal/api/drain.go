@@ -14,7 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 // maxAsked bounds the moves whose hosts one description of a site's drains asks what holds them up.
@@ -181,7 +181,7 @@ func (s *server) waits(ctx context.Context, steps []ledger.Step) map[string]stri
 		return s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
 	}) {
 		for _, m := range r.value.GetDesktop().GetMoves() {
-			if m.GetState() == stages[precopy.Waiting] && m.GetReason() != "" {
+			if m.GetState() == stages[send.Waiting] && m.GetReason() != "" {
 				waits[names[i]] = fmt.Sprintf("its move to %s waits: %s", cmp.Or(m.GetToNode(), m.GetTo()), m.GetReason())
 			}
 		}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 // reportWithin is how long an arrival waits for its figures. They come in a later entry when a poll gave the verdict.
@@ -101,9 +101,9 @@ func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, strea
 	})
 }
 
-// watch gives each state of a move to send until the move has ended, or this node no longer answers for the desktop.
-func (s *server) watch(ctx context.Context, name, id string, send func(*apiv1.Move) error) error {
-	var progress precopy.Progress
+// watch gives each state of a move to tell until the move has ended, or this node no longer answers for the desktop.
+func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Move) error) error {
+	var progress send.Progress
 	pending := time.Now()
 	return s.until(ctx, name, func() (bool, error) {
 		v, m, err := s.move(ctx, name, id)
@@ -124,7 +124,7 @@ func (s *server) watch(ctx context.Context, name, id string, send func(*apiv1.Mo
 		if p := s.progress(v); p.MoveID != "" || v.Attempt == nil {
 			progress = p
 		}
-		return m.Outcome != ledger.Pending, send(v.describeMove(m, progress))
+		return m.Outcome != ledger.Pending, tell(v.describeMove(m, progress))
 	})
 }
 

@@ -25,7 +25,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -53,13 +53,13 @@ type Config struct {
 	Monitor http.Handler
 
 	// Progress describes the move of a desktop that this node is sending.
-	Progress func(desktop string) (precopy.Progress, bool)
+	Progress func(desktop string) (send.Progress, bool)
 
 	// DryRun forecasts a move of a desktop that this node hosts.
-	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (precopy.Estimate, error)
+	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (send.Estimate, error)
 
 	// Lags returns how far behind the standbys are of a desktop that this node hosts.
-	Lags func(desktop string) map[cluster.Site]precopy.Lag
+	Lags func(desktop string) map[cluster.Site]send.Lag
 
 	// Load returns what the uplink carries, if this node schedules it.
 	Load func() (out, in uplink.Load, ok bool)

@@ -8,7 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 // verdictWithin outlasts a freeze, and the way back of its verdict.
@@ -98,13 +98,13 @@ func (s *server) residentViews(match func(*ledger.Desktop) bool) (views []view) 
 func (s *server) describe(v view) *apiv1.Desktop { return v.describe(s.progress(v)) }
 
 // progress is empty unless this node is sending the desktop's pending move.
-func (s *server) progress(v view) precopy.Progress {
+func (s *server) progress(v view) send.Progress {
 	if m := v.Pending(); m != nil {
 		if p, ok := s.Progress(v.Name); ok && p.MoveID == m.ID {
 			return p
 		}
 	}
-	return precopy.Progress{}
+	return send.Progress{}
 }
 
 // describeAfter describes a desktop that this node has just changed, unless the change failed.

@@ -8,7 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move/receive"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -28,7 +28,7 @@ type mail struct {
 	self      cluster.Member
 	site      *site.Handle
 	link      *uplink.Link
-	receiver  *precopy.Receiver
+	receiver  *receive.Receiver
 	gateway   *gateway.Gateway
 	members   *roster.Keeper
 	transport *wan.Transport

@@ -32,7 +32,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
-	"github.com/driftdesk/driftdesk/internal/move/precopy"
+	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/receive"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -64,7 +66,7 @@ type node struct {
 	shelf      *standby.Shelf
 	machines   *machine.Pool
 	site       *site.Handle
-	mover      *precopy.Mover
+	mover      *send.Mover
 }
 
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
@@ -141,12 +143,12 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 
-	transfers := precopy.Config{
+	transfers := move.Config{
 		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Log: n.log,
 		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking,
 	}
-	n.mover = precopy.NewMover(transfers)
-	n.mail.receiver = precopy.Listen(transfers, n.mover)
+	n.mover = send.NewMover(transfers)
+	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
 	disks := machine.NewDisks(n.machines, n.site, n.depot)
 	n.site.Do(n.site.Agent.Start)
@@ -162,7 +164,9 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.maintainer.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
-	g.Go(func() error { return trimMemory(ctx, n.mover.Moving) })
+	g.Go(func() error {
+		return trimMemory(ctx, func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })
+	})
 	if !n.cfg.NoPreload {
 		g.Go(func() error { return n.mail.receiver.Preload(ctx) })
 	}

@@ -100,8 +100,8 @@ func TestAbortAtEveryStageThenMoveToTheSameSiteAndToAnother(t *testing.T) {
 
 func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
 	// A courier rests with what it knows of the standby, streams wait for their next session, and every daemon has one preloader asleep.
-	waiting := regexp.MustCompile(`/internal/move/precopy\.(\(\*courier\)\.(run|rest)|\(\*Mover\)\.outpost\.func1|\(\*Receiver\)\.serve|Listen\.func1|sleep\+.*\n.*\.\(\*Receiver\)\.Preload)\+`)
-	asleep := regexp.MustCompile(`clock\.Sleep(\+.*\n.*/internal/move/precopy\.)`) // which counts as a frame of the caller's package
+	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*courier\)\.(run|rest)|\(\*Mover\)\.outpost\.func1)|receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|sleep\+.*\n.*/preload\.\(\*Cache\)\.Run)\+`)
+	asleep := regexp.MustCompile(`clock\.Sleep(\+.*\n.*/internal/move/)`) // which counts as a frame of the caller's package
 	w := onLoopback(t)
 	d := w.boot("alice", light())
 	for _, name := range stages {
@@ -111,8 +111,8 @@ func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
 			assert.Len(c, w.guests(north), 1)
 			assert.Empty(c, w.guests(south))
 			for _, node := range w.Nodes("") {
-				insides := asleep.ReplaceAllString(w.insides(node), "precopy.sleep$1")
-				assert.NotRegexp(c, `/internal/(move/precopy\.|net/uplink\.\(\*Flow)`, waiting.ReplaceAllString(insides, ""), "at %s", node)
+				insides := asleep.ReplaceAllString(w.insides(node), "/internal/move/sleep$1")
+				assert.NotRegexp(c, `/internal/(move/|net/uplink\.\(\*Flow)`, waiting.ReplaceAllString(insides, ""), "at %s", node)
 				if node.Site() == south {
 					assert.NotRegexp(c, `memfd|\(deleted\)|/internal/(host/machine\.\(\*Pool|guest/nbd\.)`, insides, "at %s", node)
 				}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -58,7 +59,7 @@ func (f *Flow) Redirect(to cluster.Node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.to = to
-	signal(f.news)
+	chans.Signal(f.news)
 }
 
 // Want says what the flow has to send, counting from now, and since when it has been waiting to.
@@ -66,7 +67,7 @@ func (f *Flow) Want(need Need, since time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.need == nil || need.Class != f.told.Class || need.Bytes > 2*f.told.Bytes || 2*need.Bytes < f.told.Bytes && f.status().Rate == 0 {
-		signal(f.news)
+		chans.Signal(f.news)
 	}
 	f.need, f.since = &need, since
 }
@@ -86,7 +87,7 @@ func (f *Flow) Promote(class Class, since time.Time) {
 	defer f.mu.Unlock()
 	if f.need != nil && f.need.Class != class {
 		f.need.Class, f.since = class, since
-		signal(f.news)
+		chans.Signal(f.news)
 	}
 }
 
@@ -157,7 +158,7 @@ func (f *Flow) granted(from cluster.Node, g Grant) {
 		return
 	}
 	if was := held.Rate; max(was, g.Rate) > min(was, g.Rate)*5/4 {
-		signal(f.news) // the other end can share out the difference
+		chans.Signal(f.news) // the other end can share out the difference
 	}
 	*held = heldGrant{g, from, clock.Now()}
 	close(f.changed)

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
@@ -104,7 +105,7 @@ func (l *Link) receive(from cluster.Node, msg any) {
 			l.up.take(clock.Now(), msg)
 		}
 		l.mu.Unlock()
-		signal(l.wake)
+		chans.Signal(l.wake)
 	}
 }
 
@@ -149,11 +150,4 @@ func (l *Link) Open(to cluster.Node) *Flow {
 		f.running.Go(f.run)
 	}
 	return f
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

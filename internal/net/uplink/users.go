@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -62,7 +63,7 @@ func (l *Link) Admit(desktop string, to cluster.Node, size int) (admitted bool, 
 	if m == nil {
 		m = new(meter)
 		l.users.all[key] = m
-		signal(l.users.wake)
+		chans.Signal(l.users.wake)
 	}
 	var status Status
 	if m.to = to; m.flow != nil {

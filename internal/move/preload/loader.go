@@ -1,0 +1,130 @@
+package preload
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/standby"
+)
+
+const loadChunk = 256 // pages
+
+// A Loader puts a standby's memory into a held process, while steps go on changing the standby. A nil one has not begun.
+// It has one owner at a time: a Cache, or a receiver's session.
+type Loader struct {
+	spec   ledger.Spec
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{} // of the latest pass, which has the fields below until then
+
+	machine *machine.Machine
+	put     *hashtree.Tree // what was put into it
+	err     error
+	level   bool // with the standby, and from then on changed with it
+	Spent   bool // its devices have been restored, so it can take no more
+}
+
+// NewLoader begins the first pass, which creates the process, fills it, and hashes what it then holds.
+func NewLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Memory) *Loader {
+	l := &Loader{spec: spec, put: hashtree.New(page.Count(spec.MemoryBytes))}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.pass(func() (err error) {
+		took := move.StartLaps()
+		if l.machine, err = cfg.Machines.Receive(l.ctx, name, spec); err != nil {
+			return err
+		}
+		took.Lap("create")
+		if err := l.catchUp(from); err != nil {
+			return err
+		}
+		took.Lap("fill")
+		cfg.Checking(l.machine)
+		err = l.machine.Settle()
+		took.Lap("hash")
+		cfg.Log.Debug("loaded a standby", "desktop", name, "pages", l.put.Len(), "took", took)
+		return err
+	})
+	return l
+}
+
+// pass does work in the background. The pass before must have ended.
+func (l *Loader) pass(work func() error) {
+	done := make(chan struct{})
+	l.done = done
+	go func() {
+		defer close(done)
+		l.err = work()
+	}()
+}
+
+// catchUp copies the pages in which the standby differs from what was put.
+func (l *Loader) catchUp(from *standby.Memory) error {
+	numbers := slices.Collect(hashtree.Diff(from.Tree(), l.put))
+	hashes := make([]page.Hash, len(numbers))
+	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
+		if err := l.ctx.Err(); err != nil {
+			return err
+		}
+		buf := page.Borrow(end - first)
+		defer page.Return(buf)
+		copy(hashes[first:], from.Read(numbers[first:end], func(i int) []byte { return page.At(buf, i) }))
+		return l.machine.Fill(numbers[first:end], buf)
+	})
+	for i, n := range numbers {
+		l.put.Set(n, hashes[i])
+	}
+	return err
+}
+
+// broken reports whether the loader is known to be of no more use.
+func (l *Loader) broken() bool { return chans.Closed(l.done) && (l.err != nil || l.machine.Exited()) }
+
+// Ready returns a channel that is closed when Finish should be called.
+func (l *Loader) Ready() <-chan struct{} {
+	if l == nil || l.level {
+		return nil
+	}
+	return l.done
+}
+
+// Guest returns the held process once it has all the standby's memory.
+func (l *Loader) Guest() *machine.Machine {
+	if l == nil || !l.level {
+		return nil
+	}
+	return l.machine
+}
+
+// Discard ends the loader and its process.
+func (l *Loader) Discard() {
+	if l == nil {
+		return
+	}
+	l.cancel()
+	if <-l.done; l.machine != nil {
+		l.machine.Kill()
+	}
+}
+
+// Finish brings the process level with a standby that is still. From then on the caller changes both.
+func (l *Loader) Finish(from *standby.Memory) error {
+	if l.err == nil {
+		l.err = l.catchUp(from)
+	}
+	if l.err != nil {
+		return l.err
+	}
+	if from.Lost() {
+		return errors.New("part of the standby was lost, and must be sent again")
+	}
+	l.level, l.put = true, nil
+	return nil
+}

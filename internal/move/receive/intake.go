@@ -1,0 +1,274 @@
+package receive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/move/preload"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/standby"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	placeWithin = 3 * time.Second
+	poll        = 2 * time.Millisecond
+
+	// revalueAfter spares the ledger an entry for each refresh of a standby.
+	revalueAfter = time.Hour
+)
+
+// An intake is the receiving end of one session.
+type intake struct {
+	*Receiver
+	conn    *wan.Conn
+	from    cluster.Node
+	hello   protocol.Hello
+	name    string
+	local   bool // the move is inside the site, so the disk is here already (X1)
+	express chan protocol.Step
+	cancel  context.CancelFunc
+	ended   chan struct{}
+
+	term    store.Term
+	image   *image.Image
+	overlay *replica.Replica
+	standby *standby.Memory
+	release func() // the standby
+	loader  *preload.Loader
+	steps   sequence
+	arrived bool
+	counted bool // among the receiver's inbound
+	reader  sync.WaitGroup
+}
+
+func (in *intake) write(frame any) error {
+	_, err := in.conn.Write(protocol.Frames.Frame(frame))
+	return err
+}
+
+// run returns the frame that ends the session.
+func (in *intake) run(ctx context.Context) (any, error) {
+	if err := in.hello.Check(in.Site.Record(in.name).Spec, in.local); err != nil {
+		return nil, err
+	}
+	if err := in.allowed(false); err != nil {
+		return nil, err
+	}
+	keeper, err := in.place(ctx)
+	if err != nil || keeper != in.Self {
+		return protocol.Redirect{Node: keeper}, err
+	}
+	if err := in.Machines.Check(in.name, in.hello.Spec); err != nil && !in.hello.Stopped {
+		return nil, protocol.Refuse("%s cannot run the desktop: %v", in.Self, err)
+	}
+	if err := in.open(ctx); err != nil {
+		return nil, err
+	}
+	if in.hello.Load {
+		in.load()
+	}
+	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name))}
+	for v := range protocol.Volumes {
+		w.Roots[v] = in.tree(v).Root()
+	}
+	if err := in.write(w); err != nil {
+		return nil, err
+	}
+	return protocol.Farewell{}, in.follow(ctx)
+}
+
+// place has the site choose the desktop's keeper, and if that is this node, waits for its replica.
+func (in *intake) place(ctx context.Context) (cluster.Node, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, placeWithin, errors.New("its site's ledger or disk is not ready"))
+	defer cancel()
+	if !in.local {
+		record, err := in.keep(ctx)
+		if err != nil {
+			return "", err
+		}
+		if in.term = record.Term; record.Host.Node != in.Self {
+			return record.Host.Node, nil
+		}
+	}
+	for {
+		in.Site.Do(func() {
+			if in.overlay = in.Site.Agent.Replica(in.name); !in.local {
+				in.overlay = in.Site.Agent.Standby(in.name, in.term)
+			}
+		})
+		if in.overlay != nil {
+			return in.Self, nil
+		}
+		if err := clock.Sleep(ctx, poll); err != nil {
+			return "", err
+		}
+	}
+}
+
+func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
+	h, record := in.hello, in.Site.Record(in.name)
+	known := record.Presence == ledger.Away && record.Spec.ID == h.Spec.ID && len(record.Replicas) > 0
+	if h.Worth < ledger.Coming {
+		var live bool
+		in.Site.Do(func() {
+			live = in.Site.Agent.State().Live(record.Host) && in.Site.Agent.State().Receives(record.Host.Node) == nil
+		})
+		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
+			return record, nil
+		}
+		if !known && !in.Shelf.Admits(h.Worth, h.Size) {
+			return nil, protocol.Refuse("%s has no room within its quota for a standby worth %.2f", in.Self, h.Worth)
+		}
+	}
+	err := in.Site.Apply(ctx, h.Keep())
+	if errors.Is(err, ledger.ErrFull) || errors.Is(err, ledger.ErrDraining) {
+		return nil, protocol.Refuse("%v", err)
+	}
+	return in.Site.Record(in.name), err
+}
+
+// open checks the layers, and takes the standby's memory.
+func (in *intake) open(ctx context.Context) (err error) {
+	defer in.reassure()()
+	in.image, err = in.Depot.Image(ctx, in.hello.Spec.Layers, in.from.Site())
+	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) {
+		return protocol.Refuse("%s cannot get the desktop's image: %v", in.Self, err)
+	} else if err != nil {
+		return err
+	}
+	in.standby, in.release, err = in.Shelf.Take(ctx, in.name, in.hello.Spec, in.image)
+	if err == nil {
+		in.standby.Lost() // the welcome tells the sender of all that was lost before
+	}
+	return err
+}
+
+// reassure tells the sender that an answer is coming, until stop is called.
+func (in *intake) reassure() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var telling sync.WaitGroup
+	telling.Go(func() {
+		for clock.Sleep(ctx, protocol.SilentAtMost/4) == nil && in.write(protocol.Working{}) == nil { //nolint:revive // the condition does the work
+		}
+	})
+	return func() {
+		cancel()
+		telling.Wait()
+	}
+}
+
+// follow does what the sender says, until bye.
+func (in *intake) follow(ctx context.Context) error {
+	type result struct {
+		frame any
+		err   error
+	}
+	stream := make(chan result, 2)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	in.reader.Go(func() {
+		for more := true; more; {
+			frame, err := protocol.Frames.ReadFrame(in.conn)
+			_, last := frame.(protocol.Bye)
+			select {
+			case stream <- result{frame, err}:
+				more = err == nil && !last
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	orders := time.NewTicker(ordersEvery)
+	defer orders.Stop()
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-orders.C:
+			err = in.allowed(true)
+		case st := <-in.express:
+			err = in.takeExpress(ctx, st)
+		case <-in.loader.Ready():
+			err = in.finishLoad()
+		case r := <-stream:
+			switch frame := r.frame.(type) {
+			case protocol.Bye:
+				return nil
+			case protocol.Describe:
+				err = in.describe(frame, in.tree)
+			case protocol.Step:
+				err = in.take(ctx, frame)
+			default:
+				err = protocol.Unexpected(frame, r.err)
+			}
+		}
+		if err != nil {
+			_ = in.conn.SetReadDeadline(time.Now()) // to end the reader
+			return err
+		}
+	}
+}
+
+// takeExpress asks for any step that this one has overtaken. They leave in order, so that one is most likely lost.
+func (in *intake) takeExpress(ctx context.Context, st protocol.Step) error {
+	for _, seq := range in.steps.gaps(st.Seq) {
+		if err := in.write(protocol.Missed{Seq: seq}); err != nil {
+			return err
+		}
+	}
+	return in.take(ctx, st)
+}
+
+func (in *intake) describe(q protocol.Describe, tree func(protocol.Volume) *hashtree.Tree) error {
+	if len(q.Branches) > protocol.MaxBranches || q.Volume >= protocol.Volumes {
+		return fmt.Errorf("cannot describe %d branches of volume %d", len(q.Branches), q.Volume)
+	}
+	children, err := tree(q.Volume).Children(q.Branches)
+	if err != nil {
+		return err
+	}
+	return in.write(protocol.Described{Children: children})
+}
+
+// close lets go of all but the copy itself.
+func (in *intake) close() {
+	in.reader.Wait()
+	if in.loader.Discard(); in.counted {
+		in.inbound.Add(-1)
+	}
+	if in.release != nil {
+		in.release()
+		in.release = nil
+	}
+}
+
+// allowed is the receiver's side of hold. It also ends a session that was placed here before a drain began, so that it is placed anew or refused.
+func (in *intake) allowed(placed bool) (err error) {
+	in.Site.Do(func() {
+		state := in.Site.Agent.State()
+		if d := state.Desktop(in.name); in.local || d.Attempt != nil || d.Presence == ledger.Resident {
+			return
+		}
+		if paused := state.Pause.Err(state.Site); paused != nil {
+			err = protocol.Refusal{Reason: paused.Error(), Held: true}
+		} else if placed {
+			err = state.Receives(in.Self)
+		}
+	})
+	return err
+}
+
+// ordersEvery is how often a session looks for a pause or a drain that has begun at its receiver.
+const ordersEvery = 250 * time.Millisecond

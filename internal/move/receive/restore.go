@@ -1,0 +1,40 @@
+package receive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/move/preload"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+)
+
+// restore readies the held process to run, which must be certain before READY.
+func (in *intake) restore(ctx context.Context) error {
+	e := in.loader.Guest().Emulator()
+	if e == nil {
+		return nil
+	}
+	in.loader.Spent = true
+	err := e.Restore(ctx)
+	if errors.Is(err, guest.ErrUnfit) {
+		return protocol.Refuse("at %s, %v", in.Self, err)
+	}
+	return err
+}
+
+// reload replaces a process that was restored for an attempt that failed. The sender sees only a slow answer, and so does not pause.
+func (in *intake) reload(ctx context.Context) error {
+	if in.loader == nil || !in.loader.Spent {
+		return nil
+	}
+	defer in.reassure()()
+	in.loader.Discard()
+	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.standby)
+	select {
+	case <-in.loader.Ready():
+		return in.finishLoad()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
