@@ -30,28 +30,35 @@ func (r *run) setUplinks(ctx context.Context, shaped, copyAhead bool) error {
 	return group.Wait()
 }
 
-// giveNotice hints at each request that has notice. A hint that cannot be given before its request is due is dropped.
-func (r *run) giveNotice(ctx context.Context, start clock.Time, requests []scenario.Request) error {
+// giveHints gives the hints that come before each request, and returns when all have been answered.
+func (r *run) giveHints(ctx context.Context, start clock.Time, requests []scenario.Request) error {
 	var group errgroup.Group
 	for _, request := range requests {
-		if request.Notice == 0 {
-			continue
+		for _, hint := range r.plan.Hints(request) {
+			group.Go(func() error {
+				if err := r.sleepUntil(ctx, start.Add(hint.At)); err != nil {
+					return err
+				}
+				r.giveHint(ctx, request, hint)
+				return nil
+			})
 		}
-		group.Go(func() error {
-			due, d := start.Add(request.At), r.byID[request.Desktop.ID]
-			if err := r.sleepUntil(ctx, due.Add(-request.Notice)); err != nil {
-				return err
-			}
-			d.mu.Lock()
-			to := d.resolve(request.To)
-			d.mu.Unlock()
-			ctx, cancel := context.WithTimeout(ctx, due.Sub(r.now()))
-			defer cancel()
-			if _, err := ask(ctx, r, d.where, api.PrepareMove, &apiv1.PrepareMoveRequest{Name: d.ID, Site: string(to)}); err != nil {
-				r.log.Info("a hint was dropped", "desktop", d.Name, "error", err)
-			}
-			return nil
-		})
 	}
 	return group.Wait()
+}
+
+// giveHint makes the call that `driftdesk connect` makes. Notice that cannot be given before its request
+// is due is dropped. A wrong hint is not, since a scenario must not get easier when the cluster is slow.
+func (r *run) giveHint(ctx context.Context, request scenario.Request, hint scenario.Hint) {
+	d, limit := r.byID[request.Desktop.ID], request.At-hint.At
+	if hint.Wrong > 0 {
+		limit = max(limit, callLimit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var site cluster.Site
+	d.locked(func() { site = r.plan.HintedSite(request, hint, d.site, d.resolve(request.To)) })
+	if _, err := ask(ctx, r, d.where, api.PrepareMove, &apiv1.PrepareMoveRequest{Name: d.ID, Site: string(site)}); err != nil {
+		r.log.Info("a hint was dropped", "desktop", d.Name, "site", site, "error", err)
+	}
 }

@@ -49,6 +49,7 @@ type observer interface {
 	SetProfile(name string, p workload.Profile) error
 	SetFine(name string, on bool) error
 	Churn(ctx context.Context, name string, memoryPercent, overlayPercent float64) error
+	Spread(name string, s workload.Spread) error
 	ReadBack(ctx context.Context, name string) error
 }
 

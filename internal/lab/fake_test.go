@@ -99,6 +99,14 @@ func (f *fake) Churn(_ context.Context, _ string, memory, _ float64) error {
 	return f.order("churn ", memory)
 }
 
+func (f *fake) Spread(_ string, s workload.Spread) error {
+	return f.order(fmt.Sprintf("spread %v over %v, recurring every %v", s.MemoryPercent, s.Over, s.RecurEvery))
+}
+
+func (f *fake) PrepareMove(_ context.Context, r *apiv1.PrepareMoveRequest) (*apiv1.PrepareMoveResponse, error) {
+	return nil, f.order(fmt.Sprintf("hint %s at %v", r.GetSite(), f.run.now().Sub(f.run.began)))
+}
+
 func (f *fake) ReadBack(_ context.Context, name string) error {
 	f.locked(func() { f.tell(f.guests[name], probe.Event{Kind: probe.Beat}) })
 	return nil

@@ -35,13 +35,16 @@ func (r *run) playPhase(ctx context.Context, phase *scenario.Phase, repeat int) 
 	if err := r.setUplinks(ctx, phase.Shaped, phase.Shaped); err != nil {
 		return err
 	}
+	if err := r.spreadChurn(phase); err != nil {
+		return err
+	}
 	var used map[string]report.Usage
 	group.Go(func() (err error) {
 		used, err = r.meter(s.over)
 		return err
 	})
 	group.Go(func() error { return s.play(ctx) })
-	group.Go(func() error { return r.giveNotice(ctx, start, requests) })
+	group.Go(func() error { return r.giveHints(ctx, start, requests) })
 	group.Go(func() error {
 		defer close(s.over)
 		r.playMoves(ctx, phase, start, requests)
@@ -79,27 +82,7 @@ func (r *run) prepare(ctx context.Context, phase *scenario.Phase) error {
 			return err
 		}
 	}
-	var churning []*desktop
-	churns := map[*desktop][]scenario.Churn{}
-	for _, churn := range phase.Churns {
-		for _, member := range r.plan.Members(churn.Group) {
-			d := r.byID[member.ID]
-			if churns[d] = append(churns[d], churn); len(churns[d]) == 1 {
-				churning = append(churning, d)
-			}
-		}
-	}
-	if len(churning) == 0 {
-		return nil
-	}
-	return r.each(ctx, "churning", churning, func(ctx context.Context, d *desktop) error {
-		for _, churn := range churns[d] {
-			if err := r.observer.Churn(ctx, d.ID, churn.MemoryPercent, churn.OverlayPercent); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return r.churnAtOnce(ctx, phase)
 }
 
 // playMoves makes each request when it is due, whatever became of the others, and returns when all

@@ -87,6 +87,18 @@ fault = [{kind = "rollback", target = "b/2", when = "0s", for = "0s"}]`, 0)
 	})
 }
 
+func TestSpreadChurnAndHintsComeOnThePhasesClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, f := playFake(t, `time_scale = 30
+site = [{name = "a"}, {name = "b"}, {name = "c"}]
+group = [{name = "user", site = "a"}]
+[[phase]]
+churn = [{group = "user", memory_percent = 10, over = "9s", recurring_percent = 5}]
+move = [{group = "user", to = "b", at = "5s", notice = "3s", wrong_hints = 1}]`, 0)
+		require.Equal(t, []string{"shaped false", "shaped true", "spread 10 over 9s, recurring every 2m0s", "hint b at 2s", "hint c at 4s"}, f.orders)
+	})
+}
+
 func TestFaultsFindTheirTargetsAndStages(t *testing.T) {
 	const copied = rounds * roundTime
 	for fault, want := range map[string]struct {

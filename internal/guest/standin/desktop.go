@@ -156,6 +156,7 @@ func (d *desktop) turn(ctx context.Context, p process.Permit) (time.Duration, er
 	d.beat(p.Now)
 	d.serveUsers(elapsed)
 	d.work.Take(d.orders.Job)
+	d.work.Spread(d.orders.Spreads)
 	busy, err := d.work.Step()
 	if err != nil {
 		return 0, err

@@ -11,7 +11,8 @@ import (
 type desktop struct {
 	orders  Orders
 	changed chan struct{} // closed and replaced when orders change
-	jobs    uint64        // how many have been given out
+	jobs    uint64        // how many have been given out, spreads included
+	spreads []startedSpread
 }
 
 // Expect says what a desktop is to boot with. Call it once, before the desktop is created,
@@ -51,7 +52,7 @@ func (o *Observer) SetFine(name string, on bool) error {
 // until it has. A desktop that moves carries on, and one that reboots starts again.
 // A desktop has one churn or read-back at a time: a later one supersedes it.
 func (o *Observer) Churn(ctx context.Context, name string, memoryPercent, overlayPercent float64) error {
-	if !(min(memoryPercent, overlayPercent) >= 0 && max(memoryPercent, overlayPercent) <= 100) {
+	if !percentages(memoryPercent, overlayPercent) {
 		return fmt.Errorf("churn of %g%% and %g%%: both must be from 0 to 100", memoryPercent, overlayPercent)
 	}
 	return o.await(ctx, name, workload.Job{MemoryPercent: memoryPercent, OverlayPercent: overlayPercent})
@@ -70,7 +71,7 @@ func (o *Observer) await(ctx context.Context, name string, job workload.Job) err
 		job.ID = d.jobs
 		d.orders.Job = job
 		if job.ReadBack {
-			d.orders.Profile.DiskWriteKiBS = 0
+			d.orders.Profile.DiskWriteKiBS, d.spreads = 0, nil
 		}
 	})
 	if err != nil {
@@ -129,5 +130,7 @@ func (o *Observer) change(d *desktop, edit func(*desktop)) {
 func (o *Observer) current(d *desktop) (Orders, <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return d.orders, d.changed
+	orders := d.orders
+	orders.Spreads = d.spreadsInForce()
+	return orders, d.changed
 }

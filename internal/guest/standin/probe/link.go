@@ -44,8 +44,9 @@ type Setup struct {
 // them whole at every change and follows them while it runs, so no move or reboot loses a command.
 type Orders struct {
 	Setup
-	Fine bool
-	Job  workload.Job // zero for none
+	Fine    bool
+	Job     workload.Job      // zero for none
+	Spreads []workload.Spread `cbor:",omitempty"`
 }
 
 // ErrStranger is Dial's error for a desktop that the observer does not expect.

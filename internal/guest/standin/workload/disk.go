@@ -23,7 +23,7 @@ type diskState struct {
 	Lent     int     `cbor:",omitempty"` // the first slot of the extent that belongs to services, or zero
 	Writes   float64 // blocks due; negative after a write that was larger than that
 	Reads    float64
-	Turn     uint8 // rotates writes, reads and the job, so that none starves
+	Turn     uint8 // rotates writes, reads, the job and spreads, so that none starves
 }
 
 // A Request is a read or a write of neighbouring blocks.
@@ -79,7 +79,7 @@ func (w *Workload) NextBatch() *Batch {
 	case d.Reserved < min(d.Used+largest, d.Layout.slots()):
 		return w.reserve(min(d.Used+largest+reserveAhead, d.Layout.slots()))
 	}
-	plans := [...]func(*Workload) *Batch{(*Workload).write, (*Workload).read, (*Workload).continueJob}
+	plans := [...]func(*Workload) *Batch{(*Workload).write, (*Workload).read, (*Workload).continueJob, (*Workload).spreadBlocks}
 	for range plans {
 		d.Turn = (d.Turn + 1) % uint8(len(plans))
 		if b := plans[d.Turn](w); b != nil {
@@ -175,17 +175,22 @@ func (w *Workload) continueJob() *Batch {
 	switch {
 	case t == nil:
 	case t.Slots.left() > 0:
-		requests := make([]Request, min(t.Slots.left(), churnDepth))
-		for i := range requests {
-			slot := firstSlot + t.Slots.ahead(i)
-			requests[i] = w.overwrite(d.Layout.run(slot, slot+1))
-		}
-		return &Batch{requests, func() error { t.Slots.Done += len(requests); return nil }}
+		return w.rewriteSlots(&t.Slots, t.Slots.left())
 	case t.ReadBack && t.Read < d.Used:
 		requests, next := d.Layout.runs(t.Read, d.Used)
 		return &Batch{requests, func() error { t.Read = next; return nil }}
 	}
 	return nil
+}
+
+// rewriteSlots returns writes of up to the next n slots of a pass.
+func (w *Workload) rewriteSlots(p *pass, n int) *Batch {
+	requests := make([]Request, min(n, churnDepth))
+	for i := range requests {
+		slot := firstSlot + p.ahead(i)
+		requests[i] = w.overwrite(w.s.Disk.Layout.run(slot, slot+1))
+	}
+	return &Batch{requests, func() error { p.Done += len(requests); return nil }}
 }
 
 // pickRun returns a read of used slots at a Zipf-chosen place. The formatted slots have the

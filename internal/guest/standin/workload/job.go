@@ -40,14 +40,19 @@ func (w *Workload) Take(job Job) {
 		return
 	}
 	w.s.JobID = job.ID
-	w.s.Task = &task{
-		Pages:    newPass(w.s.Memory.Source.Uint64(), w.pages-firstPage, job.MemoryPercent),
-		Slots:    newPass(w.s.Disk.Source.Uint64(), max(w.s.Disk.Used-firstSlot, 0), job.OverlayPercent),
-		ReadBack: job.ReadBack,
+	w.s.Task = &task{ReadBack: job.ReadBack}
+	w.s.Task.Pages, w.s.Task.Slots = w.newPasses(job.MemoryPercent, job.OverlayPercent)
+	if job.ReadBack {
+		w.s.Spreads = nil // their writes would come after the reads
 	}
-	pages := &w.s.Task.Pages // as many as if none were lent
+}
+
+// newPasses chooses shares of the pages and of the overlay's slots. It chooses as many pages as if none were lent.
+func (w *Workload) newPasses(memoryPercent, overlayPercent float64) (pages, slots pass) {
+	pages = newPass(w.s.Memory.Source.Uint64(), w.pages-firstPage, memoryPercent)
 	pages.Of = w.Pages() - firstPage
 	pages.Count = min(pages.Count, pages.Of)
+	return pages, newPass(w.s.Disk.Source.Uint64(), max(w.s.Disk.Used-firstSlot, 0), overlayPercent)
 }
 
 // Finished returns the ID of the job that has just been completed, once, and otherwise zero.

@@ -43,6 +43,7 @@ func (w *Workload) Step() (more bool, err error) {
 		case t != nil && t.Pages.left() > 0 && (m.Backlog == 0 || done%2 == 1):
 			w.rewrite(firstPage + t.Pages.ahead(0))
 			t.Pages.Done++
+		case (m.Backlog == 0 || done%2 == 1) && w.spreadPage():
 		case m.Backlog > 0:
 			w.touch()
 			m.Backlog--

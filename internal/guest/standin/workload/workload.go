@@ -51,7 +51,9 @@ type state struct {
 	Replay   replayState
 	Disk     diskState
 	JobID    uint64
-	Task     *task // nil once finished
+	Task     *task        // nil once finished
+	SpreadID uint64       `cbor:",omitempty"`
+	Spreads  []*spreading `cbor:",omitempty"`
 }
 
 // A Workload is a running desktop's activity. It is for one goroutine at a time.
@@ -119,6 +121,9 @@ func (w *Workload) check() error {
 	if t := s.Task; ok && t != nil {
 		ok = t.Pages.within(w.pages-firstPage) && t.Slots.within(max(disk.Used-firstSlot, 0)) && t.Read >= 0
 	}
+	for _, spread := range s.Spreads {
+		ok = ok && spread.fits(w.pages-firstPage, max(disk.Used-firstSlot, 0))
+	}
 	if !ok {
 		return errors.New("it does not fit this memory and disk")
 	}
@@ -171,6 +176,7 @@ func (w *Workload) Advance(elapsed time.Duration) {
 	w.s.Counters.Steps++
 	w.scheduleTouches(elapsed)
 	w.scheduleRequests(elapsed)
+	w.scheduleSpreads(elapsed)
 }
 
 // Interval returns how long to wait before the next Advance: long enough
