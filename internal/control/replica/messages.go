@@ -88,19 +88,19 @@ func (r *Replica) Receive(from cluster.Member, msg Message) {
 	case Append:
 		r.follow(from, msg)
 	case Probed:
-		if l := r.link(from, msg.Session); l != nil {
+		if l := r.conn(from, msg.Session); l != nil {
 			l.probed(msg)
 		}
 	case Busy:
-		if l := r.link(from, msg.Session); l != nil {
+		if l := r.conn(from, msg.Session); l != nil {
 			l.heard = l.now()
 		}
 	case Appended:
-		if l := r.link(from, msg.Session); l != nil {
+		if l := r.conn(from, msg.Session); l != nil {
 			l.appended(msg.Seq)
 		}
 	case Broken:
-		if l := r.link(from, msg.Session); l != nil {
+		if l := r.conn(from, msg.Session); l != nil {
 			l.restart()
 		}
 	case Fetch:
@@ -110,10 +110,10 @@ func (r *Replica) Receive(from cluster.Member, msg Message) {
 	}
 }
 
-// link returns the link that an answer is for, if its session lasts, and notes the answer.
-func (r *Replica) link(peer cluster.Member, s Session) *link {
+// conn returns the conn that an answer is for, if its session lasts, and notes the answer.
+func (r *Replica) conn(peer cluster.Member, s Session) *peerConn {
 	if r.writer != nil {
-		for _, l := range r.writer.links {
+		for _, l := range r.writer.conns {
 			if l.peer.Member == peer && l.session == s {
 				l.unanswered = 0
 				return l

@@ -47,7 +47,7 @@ type Writer struct {
 	position store.Position // of the last write
 	synced   store.Position // here
 	writes   []write        // not yet acknowledged, oldest first
-	links    []*link
+	conns    []*peerConn
 	sessions uint64
 	listing  *listing
 }
@@ -59,7 +59,7 @@ type write struct {
 
 // A listing is D2 under way. The replaced node's acknowledgements have not counted alone since barrier.
 type listing struct {
-	link     *link
+	conn     *peerConn
 	barrier  store.Position
 	proposed bool
 }
@@ -106,7 +106,7 @@ func (w *Writer) Drained() bool { return len(w.writes) == 0 }
 // InStep returns the peers that hold the whole disk and are sent each write as it is made.
 func (w *Writer) InStep() []cluster.Member {
 	var peers []cluster.Member
-	for _, l := range w.links {
+	for _, l := range w.conns {
 		if l.inStep() {
 			peers = append(peers, l.peer.Member)
 		}
@@ -117,7 +117,7 @@ func (w *Writer) InStep() []cluster.Member {
 // Unanswered yields the peers that owe an answer, each with the time since which it has given none.
 func (w *Writer) Unanswered() iter.Seq2[cluster.Member, clock.Time] {
 	return func(yield func(cluster.Member, clock.Time) bool) {
-		for _, l := range w.links {
+		for _, l := range w.conns {
 			if l.unanswered != 0 && !yield(l.peer.Member, l.unanswered) {
 				return
 			}
@@ -127,7 +127,7 @@ func (w *Writer) Unanswered() iter.Seq2[cluster.Member, clock.Time] {
 
 // Copying reports whether a peer is answering, but is not yet in step.
 func (w *Writer) Copying() bool {
-	return slices.ContainsFunc(w.links, func(l *link) bool { return l.answering() && !l.inStep() })
+	return slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.answering() && !l.inStep() })
 }
 
 // Write stores the blocks, which must not be changed afterwards. It calls done once they,
@@ -144,28 +144,28 @@ func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 		w.advance()
 	}})
 	// Go runs the newest goroutine first and without a wake-up, and the way through a peer is the longer.
-	for _, l := range w.links {
+	for _, l := range w.conns {
 		l.forward(blocks, more)
 	}
 }
 
 // SetPeers says which nodes to keep up to date.
 func (w *Writer) SetPeers(peers []Peer) {
-	old := w.links
-	w.links = nil
+	old := w.conns
+	w.conns = nil
 	for _, p := range peers {
-		i := slices.IndexFunc(old, func(l *link) bool {
+		i := slices.IndexFunc(old, func(l *peerConn) bool {
 			return l.peer.Member == p.Member && l.peer.Joined == p.Joined && l.peer.Unlistings == p.Unlistings
 		})
 		if i < 0 {
-			w.links = append(w.links, newLink(w, p))
+			w.conns = append(w.conns, newPeerConn(w, p))
 			continue
 		}
-		if l := w.listing; l != nil && l.link == old[i] && !l.proposed && p != old[i].peer {
+		if l := w.listing; l != nil && l.conn == old[i] && !l.proposed && p != old[i].peer {
 			w.listing = nil
 		}
 		old[i].peer = p
-		w.links, old = append(w.links, old[i]), slices.Delete(old, i, i+1)
+		w.conns, old = append(w.conns, old[i]), slices.Delete(old, i, i+1)
 	}
 	for _, l := range old {
 		l.close()
@@ -191,33 +191,33 @@ func (w *Writer) safe(p store.Position) bool {
 		return false
 	}
 	if w.role.Standby {
-		return !slices.ContainsFunc(w.links, func(l *link) bool { return l.phase == streaming && l.synced.Compare(p) < 0 })
+		return !slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.phase == streaming && l.synced.Compare(p) < 0 })
 	}
-	return slices.ContainsFunc(w.links, func(l *link) bool {
+	return slices.ContainsFunc(w.conns, func(l *peerConn) bool {
 		// A peer that is being replaced counts only along with its successor, since the ledger may list either.
-		leaving := w.listing != nil && w.listing.link.peer.Replaces == l.peer.Member.Node && w.listing.link.synced.Compare(p) < 0
+		leaving := w.listing != nil && w.listing.conn.peer.Replaces == l.peer.Member.Node && w.listing.conn.synced.Compare(p) < 0
 		return l.peer.Listed && !leaving && l.synced.Compare(p) >= 0
 	})
 }
 
 func (w *Writer) list() {
-	if l := w.listing; l != nil && !l.proposed && !l.link.inStep() {
+	if l := w.listing; l != nil && !l.proposed && !l.conn.inStep() {
 		w.listing = nil
 	}
 	if w.listing == nil {
-		i := slices.IndexFunc(w.links, func(l *link) bool { return l.inStep() && !l.peer.Listed && l.relist <= w.r.cfg.Loop.Now() })
+		i := slices.IndexFunc(w.conns, func(l *peerConn) bool { return l.inStep() && !l.peer.Listed && l.relist <= w.r.cfg.Loop.Now() })
 		if i < 0 {
 			return
 		}
-		w.listing = &listing{link: w.links[i], barrier: w.position}
+		w.listing = &listing{conn: w.conns[i], barrier: w.position}
 	}
 	l := w.listing
-	if l.proposed || l.link.synced.Compare(l.barrier) < 0 {
+	if l.proposed || l.conn.synced.Compare(l.barrier) < 0 {
 		return
 	}
 	l.proposed = true
-	w.role.List(l.link.peer, func() {
-		w.listing, l.link.relist = nil, w.r.cfg.Loop.Now().Add(retryListing)
+	w.role.List(l.conn.peer, func() {
+		w.listing, l.conn.relist = nil, w.r.cfg.Loop.Now().Add(retryListing)
 		w.r.cfg.Loop.After(retryListing, w.advance)
 		w.advance()
 	})

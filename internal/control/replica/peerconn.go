@@ -32,8 +32,8 @@ const (
 	closed
 )
 
-// A link is a writer's end of its sessions with one peer.
-type link struct {
+// A peerConn is a writer's end of its sessions with one peer.
+type peerConn struct {
 	w      *Writer
 	peer   Peer
 	alarm  *loop.Alarm
@@ -70,21 +70,21 @@ type sent struct {
 	done     func()
 }
 
-func newLink(w *Writer, p Peer) *link {
-	l := &link{w: w, peer: p}
+func newPeerConn(w *Writer, p Peer) *peerConn {
+	l := &peerConn{w: w, peer: p}
 	l.alarm = loop.NewAlarm(w.r.cfg.Loop, l.nudge)
 	l.start()
 	return l
 }
 
-func (l *link) now() clock.Time { return l.w.r.cfg.Loop.Now() }
-func (l *link) inStep() bool    { return l.phase == streaming && l.whole }
+func (l *peerConn) now() clock.Time { return l.w.r.cfg.Loop.Now() }
+func (l *peerConn) inStep() bool    { return l.phase == streaming && l.whole }
 
-func (l *link) answering() bool {
+func (l *peerConn) answering() bool {
 	return !l.owed() || l.now().Sub(l.heard) < nudgeAtMost
 }
 
-func (l *link) close() {
+func (l *peerConn) close() {
 	unacked := l.unacked
 	l.stream = stream{phase: closed}
 	for _, s := range unacked {
@@ -94,13 +94,13 @@ func (l *link) close() {
 	}
 }
 
-func (l *link) start() {
+func (l *peerConn) start() {
 	l.w.sessions++
 	l.stream = stream{session: Session{l.w.r.cfg.Desktop, l.w.role.Term, l.w.sessions}}
 	l.ask(0, nil)
 }
 
-func (l *link) restart() {
+func (l *peerConn) restart() {
 	l.close()
 	l.start()
 	l.w.advance()
@@ -108,7 +108,7 @@ func (l *link) restart() {
 }
 
 // inSession returns f as it runs only while the present session lasts.
-func (l *link) inSession(f func()) func() {
+func (l *peerConn) inSession(f func()) func() {
 	session := l.session
 	return func() {
 		if l.session == session {
@@ -117,9 +117,9 @@ func (l *link) inSession(f func()) func() {
 	}
 }
 
-func (l *link) owed() bool { return l.probe != nil || len(l.unacked) > 0 }
+func (l *peerConn) owed() bool { return l.probe != nil || len(l.unacked) > 0 }
 
-func (l *link) send(msg any) {
+func (l *peerConn) send(msg any) {
 	if !l.owed() {
 		l.heard = l.now()
 	}
@@ -129,7 +129,7 @@ func (l *link) send(msg any) {
 }
 
 // nudge repeats a Probe, or sends an empty Append so that the peer notices what it has missed.
-func (l *link) nudge() {
+func (l *peerConn) nudge() {
 	if !l.owed() {
 		return
 	}
@@ -149,13 +149,13 @@ func (l *link) nudge() {
 	}
 }
 
-func (l *link) ask(step int, branches []hashtree.Branch) {
+func (l *peerConn) ask(step int, branches []hashtree.Branch) {
 	probe := Probe{l.session, step, branches}
 	l.send(probe)
 	l.probe = &probe
 }
 
-func (l *link) probed(p Probed) {
+func (l *peerConn) probed(p Probed) {
 	if l.probe == nil || p.Step != l.probe.Step {
 		return
 	}
@@ -175,7 +175,7 @@ func (l *link) probed(p Probed) {
 	}
 }
 
-func (l *link) descend(step int) {
+func (l *peerConn) descend(step int) {
 	if branches := l.descent.Next(maxBranches); len(branches) > 0 {
 		l.ask(step, branches)
 		return
@@ -191,7 +191,7 @@ func (l *link) descend(step int) {
 }
 
 // copy sends the given blocks a batch at a time, and then the position.
-func (l *link) copy(todo []page.Number) {
+func (l *peerConn) copy(todo []page.Number) {
 	if len(todo) == 0 {
 		l.phase, l.written = streaming, nil
 		l.append(nil, false, nil)
@@ -225,7 +225,7 @@ func (l *link) copy(todo []page.Number) {
 }
 
 // forward passes on the writer's latest write.
-func (l *link) forward(blocks []store.Block, more bool) {
+func (l *peerConn) forward(blocks []store.Block, more bool) {
 	switch {
 	case l.phase == probing:
 		return
@@ -242,7 +242,7 @@ func (l *link) forward(blocks []store.Block, more bool) {
 }
 
 // append sends blocks, and calls done once they are acknowledged or the session has ended.
-func (l *link) append(blocks []store.Block, more bool, done func()) {
+func (l *peerConn) append(blocks []store.Block, more bool, done func()) {
 	s := sent{size: sizeOf(blocks), done: done}
 	if l.phase == streaming {
 		s.position, l.w.shared = new(l.w.position), true
@@ -252,7 +252,7 @@ func (l *link) append(blocks []store.Block, more bool, done func()) {
 	l.unacked, l.backlog = append(l.unacked, s), l.backlog+s.size
 }
 
-func (l *link) appended(seq uint64) {
+func (l *peerConn) appended(seq uint64) {
 	was := l.inStep()
 	for len(l.unacked) > 0 && l.seq-uint64(len(l.unacked)) < seq {
 		s := l.unacked[0]
