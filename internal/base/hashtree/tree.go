@@ -41,14 +41,14 @@ type Tree struct {
 	owned bool // no other tree refers to root
 }
 
-// A node may be modified only if every link from the root down to it is owned.
+// A node may be modified only if every edge from the root down to it is owned.
 // A node that two trees can reach has nothing stale beneath it.
 type node struct {
-	links  *links // nil at level 0, where most nodes are
-	hashes [Fanout]page.Hash
+	subtrees *subtrees // nil at level 0, where most nodes are
+	hashes   [Fanout]page.Hash
 }
 
-type links struct {
+type subtrees struct {
 	children [Fanout]*node
 	stale    uint16 // children whose entry in hashes is out of date
 	owned    uint16 // children that no other node refers to
@@ -106,7 +106,7 @@ func (t *Tree) Set(n page.Number, h page.Hash) {
 	t.owned, t.stale = true, true
 	at := t.root
 	for level := t.top; level > 0; level-- {
-		l, i := at.links, slot(n, level)
+		l, i := at.subtrees, slot(n, level)
 		if l.owned&(1<<i) == 0 {
 			l.children[i] = l.children[i].copy(level - 1)
 		}
@@ -168,7 +168,7 @@ func differences(a, b *node, at Branch, yield func(page.Number, page.Hash) bool)
 			if !yield(page.Number(at.firstPage(i)), a.hashes[i]) {
 				return false
 			}
-		case !differences(a.links.children[i], b.links.children[i], at.child(i), yield):
+		case !differences(a.subtrees.children[i], b.subtrees.children[i], at.child(i), yield):
 			return false
 		}
 	}
@@ -176,7 +176,7 @@ func differences(a, b *node, at Branch, yield func(page.Number, page.Hash) bool)
 }
 
 // empty is what a nil node reads as. It is never modified.
-var empty = &node{links: &links{}}
+var empty = &node{subtrees: &subtrees{}}
 
 func (n *node) orEmpty() *node {
 	if n == nil {
@@ -189,7 +189,7 @@ func (n *node) orEmpty() *node {
 func (t *Tree) find(b Branch) *node {
 	at, first := t.root.orEmpty(), page.Number(b.firstPage(0))
 	for level := t.top; level > b.Level; level-- {
-		at = at.links.children[slot(first, level)].orEmpty()
+		at = at.subtrees.children[slot(first, level)].orEmpty()
 	}
 	return at
 }
@@ -199,14 +199,14 @@ func (n *node) copy(level uint8) *node {
 	n = n.orEmpty()
 	c := &node{hashes: n.hashes}
 	if level > 0 {
-		c.links = &links{children: n.links.children}
+		c.subtrees = &subtrees{children: n.subtrees.children}
 	}
 	return c
 }
 
 // rehash brings an owned node up to date, frees its empty children, and returns its hash.
 func (n *node) rehash() page.Hash {
-	for l := n.links; l != nil && l.stale != 0; l.stale &= l.stale - 1 {
+	for l := n.subtrees; l != nil && l.stale != 0; l.stale &= l.stale - 1 {
 		i := bits.TrailingZeros16(l.stale)
 		n.hashes[i] = l.children[i].rehash()
 		if n.hashes[i] == page.Absent {

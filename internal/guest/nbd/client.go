@@ -29,8 +29,8 @@ type Client struct {
 	life context.Context // its cause is the error of every later request
 	end  context.CancelCauseFunc
 
-	link    atomic.Pointer[link]
-	dialing chan struct{} // a lock: its holder may replace link, and owns delay
+	current atomic.Pointer[connection]
+	dialing chan struct{} // a lock: its holder may replace current, and owns delay
 	delay   time.Duration
 }
 
@@ -74,7 +74,7 @@ func (c *Client) Close() error {
 	c.end(ErrClosed)
 	c.dialing <- struct{}{}
 	defer func() { <-c.dialing }()
-	c.link.Load().hangUp()
+	c.current.Load().hangUp()
 	return nil
 }
 
@@ -117,10 +117,10 @@ func (c *Client) do(ctx context.Context, q request, data []byte) error {
 	return ctx.Err()
 }
 
-// connected returns a link that is not known to be broken. Only requests cause dials, so an
+// connected returns a connection that is not known to be broken. Only requests cause dials, so an
 // idle client does not take a disk back from one that has replaced it.
-func (c *Client) connected(ctx context.Context) (*link, error) {
-	if l := c.link.Load(); l.usable() {
+func (c *Client) connected(ctx context.Context) (*connection, error) {
+	if l := c.current.Load(); l.usable() {
 		return l, nil
 	}
 	select {
@@ -129,7 +129,7 @@ func (c *Client) connected(ctx context.Context) (*link, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	old := c.link.Load()
+	old := c.current.Load()
 	if old.usable() {
 		return old, nil
 	}
@@ -142,7 +142,7 @@ func (c *Client) connected(ctx context.Context) (*link, error) {
 	return c.redial(ctx, old)
 }
 
-func (c *Client) redial(ctx context.Context, old *link) (*link, error) {
+func (c *Client) redial(ctx context.Context, old *connection) (*connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
@@ -158,14 +158,14 @@ func (c *Client) redial(ctx context.Context, old *link) (*link, error) {
 			return nil, fmt.Errorf("nbd: connect: %w: %w", ctx.Err(), last)
 		}
 		c.delay = min(max(2*c.delay, minRedial), maxRedial)
-		l, err := dialLink(ctx, c.dial, c.export)
+		l, err := dialConnection(ctx, c.dial, c.export)
 		if err == nil && old != nil && l.size != old.size {
 			l.close()
 			err = Permanent(fmt.Errorf("the disk's size changed from %d to %d", old.size, l.size))
 		}
 		switch {
 		case err == nil:
-			c.link.Store(l)
+			c.current.Store(l)
 			return l, nil
 		case errors.As(err, new(permanentError)):
 			c.end(fmt.Errorf("nbd: connect: %w", err))

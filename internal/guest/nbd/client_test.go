@@ -204,7 +204,7 @@ func FuzzClient(f *testing.F) {
 		optionReply(optGo, repInfo, encode(uint16(infoExport), describe(nbdtest.NewDisk(8)))),
 		optionReply(optGo, repAck, nil), reply{0, 1}.appendTo(nil), []byte("data")))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		l, err := dialLink(t.Context(), func(context.Context) (net.Conn, error) { return script{Reader: bytes.NewReader(input)}, nil }, "")
+		l, err := dialConnection(t.Context(), func(context.Context) (net.Conn, error) { return script{Reader: bytes.NewReader(input)}, nil }, "")
 		if err != nil {
 			return
 		}

@@ -85,7 +85,7 @@ func (d *desktop) awaitRunOrRetirement(ctx context.Context) error {
 
 // depart hashes a retired desktop, and lets the audit of its arrival finish too.
 func (d *desktop) depart(ctx context.Context) error {
-	if d.link == nil || d.work == nil {
+	if d.observer == nil || d.work == nil {
 		return nil
 	}
 	deadline := time.After(departureTimeout)

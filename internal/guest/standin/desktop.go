@@ -27,14 +27,14 @@ const (
 // A desktop is the inside of a stand-in. One goroutine, the loop, owns its state and touches
 // its memory. Others wait for the daemon, the observer, the disk and users, and tell the loop.
 type desktop struct {
-	config  guest.Config
-	control process.Control
-	region  *memory.Region
-	memory  workload.Memory
-	disk    *disk
-	users   users
-	link    *probe.Link // nil without an observer
-	workers sync.WaitGroup
+	config   guest.Config
+	control  process.Control
+	region   *memory.Region
+	memory   workload.Memory
+	disk     *disk
+	users    users
+	observer *probe.Conn // nil without an observer
+	workers  sync.WaitGroup
 
 	wake     chan struct{} // the control page has changed, the disk has connected, or a packet has come
 	ordered  chan probe.Orders
@@ -74,8 +74,8 @@ func (d *desktop) live(ctx context.Context) error {
 	d.workers.Go(func() { d.control.Watch(ctx, d.nudge) })
 	defer d.users.port.Close()
 	d.workers.Go(func() { d.users.inbox.Fill(d.users.port, d.nudge) })
-	if d.link != nil {
-		defer d.link.Close()
+	if d.observer != nil {
+		defer d.observer.Close()
 		d.workers.Go(func() { d.listenToObserver(ctx) })
 	}
 	if !d.orders.Profile.DiskOff {
@@ -91,10 +91,10 @@ func (d *desktop) nudge() {
 	}
 }
 
-// listenToObserver ends with the link. The desktop then carries on under its last orders.
+// listenToObserver ends with the connection. The desktop then carries on under its last orders.
 func (d *desktop) listenToObserver(ctx context.Context) {
 	for {
-		orders, err := d.link.Next()
+		orders, err := d.observer.Next()
 		if err != nil {
 			return
 		}
@@ -115,7 +115,7 @@ func (d *desktop) loop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if p.Retired && (d.batch == nil || d.link == nil) {
+		if p.Retired && (d.batch == nil || d.observer == nil) {
 			return d.depart(ctx)
 		}
 		timer.Reset(wait)
@@ -148,7 +148,7 @@ func (d *desktop) turn(ctx context.Context, p process.Permit) (time.Duration, er
 	if !d.running {
 		d.start(p)
 	}
-	if d.link != nil && !d.obeyed {
+	if d.observer != nil && !d.obeyed {
 		d.work.Behave(d.orders.Profile)
 		d.obeyed = true
 	}
@@ -181,7 +181,7 @@ func (d *desktop) load(ctx context.Context, epoch cluster.Epoch) (wait time.Dura
 		return 0, err
 	}
 	d.ready = d.work.Ready()
-	if d.link != nil {
+	if d.observer != nil {
 		d.arrival = d.startAudit(ctx, probe.Arrived)
 	}
 	return 0, nil
@@ -191,7 +191,7 @@ func (d *desktop) boot() (err error) {
 	setup, diskBytes := d.orders.Setup, int64(0)
 	if !setup.Profile.DiskOff {
 		diskBytes = d.disk.client.Size()
-		if d.link == nil {
+		if d.observer == nil {
 			if setup, err = setupFrom(d.config, diskBytes); err != nil {
 				return err
 			}

@@ -110,7 +110,7 @@ func (d *desktop) request(ctx context.Context, r *workload.Request, epoch cluste
 }
 
 func (d *desktop) prints(data []byte) (prints []probe.Print) {
-	if d.link != nil {
+	if d.observer != nil {
 		for block := range slices.Chunk(data, page.Size) {
 			prints = append(prints, probe.Fingerprint(block))
 		}

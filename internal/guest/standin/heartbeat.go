@@ -100,7 +100,7 @@ func (d *desktop) reportProgress(e probe.Event) {
 
 // report may be called from any goroutine.
 func (d *desktop) report(e probe.Event) {
-	if d.link != nil {
-		_ = d.link.Report(e) // a desktop outlives its observer
+	if d.observer != nil {
+		_ = d.observer.Report(e) // a desktop outlives its observer
 	}
 }

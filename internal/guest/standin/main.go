@@ -89,7 +89,7 @@ func (d *desktop) meetObserver(ctx context.Context) (err error) {
 	if path := os.Getenv(probe.SocketVariable); path != "" {
 		ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 		defer cancel()
-		d.link, d.orders, err = probe.Dial(ctx, path, probe.Process{
+		d.observer, d.orders, err = probe.Dial(ctx, path, probe.Process{
 			Desktop: d.config.Desktop, Guest: d.config.ID, Node: cluster.Node(os.Getenv(probe.NodeVariable)), PID: os.Getpid(),
 		})
 		if !errors.Is(err, probe.ErrStranger) {

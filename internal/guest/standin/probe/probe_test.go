@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 var testSetup = Setup{Profile: workload.Default(), Key: workload.NewKey("k"), Seed: 3}
 
 // observe returns an observer that expects the desktop "d", and a way to dial it as that desktop.
-func observe(t *testing.T) (*Observer, <-chan Event, func() (*Link, Orders)) {
+func observe(t *testing.T) (*Observer, <-chan Event, func() (*Conn, Orders)) {
 	events := make(chan Event, 100)
 	o, err := Listen(filepath.Join(t.TempDir(), "probe"), func(_ Process, e Event) { events <- e })
 	require.NoError(t, err)
@@ -25,24 +25,24 @@ func observe(t *testing.T) (*Observer, <-chan Event, func() (*Link, Orders)) {
 	ended := make(chan error)
 	go func() { ended <- o.Run(t.Context()) }()
 	t.Cleanup(func() { require.NoError(t, <-ended) })
-	return o, events, func() (*Link, Orders) {
-		link, orders, err := Dial(t.Context(), o.path, Process{Desktop: "d"})
+	return o, events, func() (*Conn, Orders) {
+		conn, orders, err := Dial(t.Context(), o.path, Process{Desktop: "d"})
 		require.NoError(t, err)
-		t.Cleanup(func() { link.Close() })
-		return link, orders
+		t.Cleanup(func() { conn.Close() })
+		return conn, orders
 	}
 }
 
 func TestEventsOutliveAProcessWithOrdersUnread(t *testing.T) {
 	o, events, dial := observe(t)
-	link, orders := dial()
+	conn, orders := dial()
 	require.Equal(t, Orders{Setup: testSetup}, orders)
 	require.NoError(t, o.SetFine("d", true))
 	sent := Event{Kind: Sent, At: 5, Epoch: 2, Request: Request{ID: 1, Write: true, First: 9, Count: 2, Prints: []Print{1, 1 << 63}}}
 	for range 50 {
-		require.NoError(t, link.Report(sent))
+		require.NoError(t, conn.Report(sent))
 	}
-	require.NoError(t, link.Close())
+	require.NoError(t, conn.Close())
 	require.Equal(t, Came, (<-events).Kind)
 	for range 50 {
 		require.Equal(t, sent, <-events)

@@ -52,14 +52,14 @@ type Orders struct {
 // ErrStranger is Dial's error for a desktop that the observer does not expect.
 var ErrStranger = errors.New("the observer does not know this desktop")
 
-// A Link is a stand-in's end of its connection to the observer.
-type Link struct {
+// A Conn is a stand-in's end of its connection to the observer.
+type Conn struct {
 	conn net.Conn
 	in   *bufio.Reader
 }
 
 // Dial connects to the observer, and returns its first orders.
-func Dial(ctx context.Context, address string, self Process) (*Link, Orders, error) {
+func Dial(ctx context.Context, address string, self Process) (*Conn, Orders, error) {
 	boot, err := clock.Boot()
 	if err != nil {
 		return nil, Orders{}, err
@@ -75,22 +75,22 @@ func Dial(ctx context.Context, address string, self Process) (*Link, Orders, err
 	}
 	self.Boot, self.Dialled = boot, clock.Now()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	link := &Link{conn: conn, in: bufio.NewReaderSize(conn, 1024)}
+	c := &Conn{conn: conn, in: bufio.NewReaderSize(conn, 1024)}
 	var orders Orders
 	if err = writeFrame(conn, self); err == nil {
-		orders, err = link.Next()
+		orders, err = c.Next()
 	}
 	if err != nil {
 		conn.Close()
 		return nil, Orders{}, fmt.Errorf("greet the observer: %w", err)
 	}
-	return link, orders, nil
+	return c, orders, nil
 }
 
 // Next waits for the orders to change.
-func (l *Link) Next() (Orders, error) {
+func (c *Conn) Next() (Orders, error) {
 	var orders *Orders
-	if err := readFrame(l.in, &orders); err != nil {
+	if err := readFrame(c.in, &orders); err != nil {
 		return Orders{}, err
 	}
 	if orders == nil {
@@ -100,10 +100,10 @@ func (l *Link) Next() (Orders, error) {
 }
 
 // Report returns once the kernel has the event. It is safe for concurrent use.
-func (l *Link) Report(e Event) error { return writeFrame(l.conn, e) }
+func (c *Conn) Report(e Event) error { return writeFrame(c.conn, e) }
 
 // Close ends the connection, and a Next that is waiting.
-func (l *Link) Close() error { return l.conn.Close() }
+func (c *Conn) Close() error { return c.conn.Close() }
 
 func writeFrame(w io.Writer, message any) error {
 	body, err := cbor.Marshal(message)
