@@ -45,7 +45,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err := os.Mkdir(r.path("shared"), 0o700); err != nil {
 		return err
 	}
-	link := network.Link{Mbit: 100}
+	link := network.Conditions{Mbit: 100}
 	r.cluster, err = testbed.Start(ctx, testbed.Options{Dir: r.dir, Loopback: true, Sites: []testbed.Site{
 		{Name: "home", Nodes: cluster.MinNodes, Link: link},
 		{Name: "away", Nodes: cluster.MinNodes, Link: link, SharedLayers: []string{r.path("shared")}},

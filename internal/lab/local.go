@@ -87,7 +87,7 @@ func (l local) start(ctx context.Context, abort context.CancelCauseFunc) (bed, f
 func Testbed(s *scenario.Scenario, dir string) testbed.Options {
 	options := testbed.Options{Dir: dir, FailoverAfter: s.FailoverAfter, TimeScale: s.TimeScale, Seed: s.Rand("links").Uint64()}
 	for _, site := range s.Sites {
-		options.Sites = append(options.Sites, testbed.Site{Name: site.Name, Nodes: site.Nodes, Link: network.Link{
+		options.Sites = append(options.Sites, testbed.Site{Name: site.Name, Nodes: site.Nodes, Link: network.Conditions{
 			Mbit: site.UplinkMbit, Queue: site.Queue, Delay: site.Delay, Jitter: site.Jitter,
 			LossPercent: site.LossPercent, LossBurst: site.LossBurst, OtherMbit: site.OtherMbit,
 		}})

@@ -59,11 +59,11 @@ func (r *run) playPhase(ctx context.Context, phase *scenario.Phase, repeat int) 
 		return err
 	}
 
-	entry := report.Phase{Name: phase.Name, Length: report.Millis(r.now().Sub(start)), Links: map[string]report.Link{}, Nodes: used}
+	entry := report.Phase{Name: phase.Name, Length: report.Millis(r.now().Sub(start)), Links: map[string]report.Traffic{}, Nodes: used}
 	after, err := r.bed.stats()
 	for _, site := range r.plan.Sites {
 		was, is := before.Traffic[site.Name], after.Traffic[site.Name]
-		entry.Links[string(site.Name)] = report.Link{UpBytes: is.Up - was.Up, DownBytes: is.Down - was.Down}
+		entry.Links[string(site.Name)] = report.Traffic{UpBytes: is.Up - was.Up, DownBytes: is.Down - was.Down}
 	}
 	r.phases, r.starts = append(r.phases, entry), append(r.starts, start)
 	return err

@@ -45,7 +45,7 @@ move = [{group = "user", to = "b", at = "1s"}]`, 3*time.Second)
 		}}, result.Moves)
 		require.Equal(t, 1, result.Checked.CutoversCompared)
 		require.Equal(t, report.Millis(9*time.Second), result.Phases[0].Length)
-		require.Equal(t, report.Link{UpBytes: 9000}, result.Phases[0].Links["a"])
+		require.Equal(t, report.Traffic{UpBytes: 9000}, result.Phases[0].Links["a"])
 		require.Equal(t, report.Usage{CPU: report.Millis(9 * time.Second), BusiestSecond: report.Millis(time.Second), PeakAnonBytes: 1 << 20, MedianAnonBytes: 1 << 20},
 			result.Phases[0].Nodes["a/1"])
 	})

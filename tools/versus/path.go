@@ -40,8 +40,8 @@ func parsePath(text string) (path, error) {
 
 func (p path) String() string { return fmt.Sprintf("%v and %g%% loss", p.roundTrip, p.lossPercent) }
 
-func (p path) uplink(site cluster.Site) network.Link {
-	link := network.Link{Mbit: 100, Queue: 50 * time.Millisecond, Delay: p.roundTrip / 4}
+func (p path) uplink(site cluster.Site) network.Conditions {
+	link := network.Conditions{Mbit: 100, Queue: 50 * time.Millisecond, Delay: p.roundTrip / 4}
 	if site != home {
 		link.LossPercent = p.lossPercent
 	}

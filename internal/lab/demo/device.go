@@ -15,7 +15,7 @@ import (
 )
 
 // laptop is the commuter's machine.
-var laptop = network.Roamer{Name: "laptop", Link: network.Link{Mbit: 50, Queue: 50 * time.Millisecond, Delay: 2 * time.Millisecond}}
+var laptop = network.Roamer{Name: "laptop", Link: network.Conditions{Mbit: 50, Queue: 50 * time.Millisecond, Delay: 2 * time.Millisecond}}
 
 // A device is the commuter's machine in a town.
 type device interface {

@@ -39,7 +39,7 @@ burst = { every = "0s" }
 `
 )
 
-var uplinks = map[cluster.Site]network.Link{
+var uplinks = map[cluster.Site]network.Conditions{
 	suburb:   {Mbit: 100, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond, LossPercent: 0.1},
 	downtown: {Mbit: 100, Queue: 50 * time.Millisecond, Delay: 10 * time.Millisecond},
 	shore:    {Mbit: 100, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond},

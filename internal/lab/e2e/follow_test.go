@@ -18,7 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
-var laptop = network.Roamer{Name: "laptop", Link: network.Link{
+var laptop = network.Roamer{Name: "laptop", Link: network.Conditions{
 	Mbit: 50, Queue: 50 * time.Millisecond, Delay: 2 * time.Millisecond, Jitter: 2 * time.Millisecond, LossPercent: 1,
 }}
 

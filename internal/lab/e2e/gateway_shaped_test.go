@@ -36,7 +36,7 @@ const seat cluster.Node = "south/1"
 func farAndLossy() testbed.Options {
 	sites := threeSites()
 	for i := range sites {
-		sites[i].Link = network.Link{Mbit: 100, Delay: 20 * time.Millisecond, Queue: 50 * time.Millisecond, LossPercent: 0.5}
+		sites[i].Link = network.Conditions{Mbit: 100, Delay: 20 * time.Millisecond, Queue: 50 * time.Millisecond, LossPercent: 0.5}
 	}
 	return testbed.Options{Sites: sites}
 }

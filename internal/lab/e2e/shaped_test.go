@@ -32,7 +32,7 @@ func init() { holdToDeadlines = true }
 func shaped(mbit float64) testbed.Options {
 	sites := threeSites()
 	for i := range sites {
-		sites[i].Link = network.Link{Mbit: mbit, Delay: 5 * time.Millisecond, Queue: 50 * time.Millisecond}
+		sites[i].Link = network.Conditions{Mbit: mbit, Delay: 5 * time.Millisecond, Queue: 50 * time.Millisecond}
 	}
 	return testbed.Options{Sites: sites}
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-var distant = Link{Mbit: 100, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}
+var distant = Conditions{Mbit: 100, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}
 
 func BenchmarkBuild44Sites(b *testing.B) {
 	for b.Loop() {
-		build(b, slices.Repeat([]Link{distant}, 44)...)
+		build(b, slices.Repeat([]Conditions{distant}, 44)...)
 	}
 }
 
@@ -40,7 +40,7 @@ func BenchmarkSaturated(b *testing.B) {
 			const size = 50 << 20
 			link := distant
 			link.LossPercent, link.OtherMbit = c.loss, c.other
-			n := build(b, slices.Repeat([]Link{link}, 44)...)
+			n := build(b, slices.Repeat([]Conditions{link}, 44)...)
 			var flows [][2]net.Conn
 			for i := range c.links {
 				near, far := tcpPair(b, n, nodeOf(2*i, 0), nodeOf(2*i+1, 0))
@@ -68,7 +68,7 @@ func BenchmarkSaturated(b *testing.B) {
 func BenchmarkUnshaped(b *testing.B) {
 	for name, to := range map[string]cluster.Node{"lan": "s0/1", "lifted": "s1/0"} {
 		b.Run(name, func(b *testing.B) {
-			n := build(b, slices.Repeat([]Link{distant}, 44)...)
+			n := build(b, slices.Repeat([]Conditions{distant}, 44)...)
 			require.NoError(b, n.SetShaped(false))
 			near, far := tcpPair(b, n, "s0/0", to)
 			b.SetBytes(256 << 20)
@@ -80,7 +80,7 @@ func BenchmarkUnshaped(b *testing.B) {
 }
 
 func BenchmarkFaultAndUndo(b *testing.B) {
-	n := build(b, slices.Repeat([]Link{distant}, 44)...)
+	n := build(b, slices.Repeat([]Conditions{distant}, 44)...)
 	for name, begin := range map[string]func() (Undo, error){
 		"isolate-node": func() (Undo, error) { return n.IsolateNode("s0/0") },
 		"isolate-site": func() (Undo, error) { return n.IsolateSite("s0") },

@@ -135,7 +135,7 @@ func (n *Network) SlowLink(name cluster.Site, mbit float64) (Undo, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := (Link{Mbit: mbit}).Check(); err != nil {
+	if err := (Conditions{Mbit: mbit}).Check(); err != nil {
 		return nil, err
 	}
 	return n.fault(func(begin bool) error {
@@ -153,8 +153,8 @@ func (n *Network) SlowLink(name cluster.Site, mbit float64) (Undo, error) {
 }
 
 // links returns the sites' links as the slow-link faults in force leave them.
-func (n *Network) links() []Link {
-	links := make([]Link, len(n.sites))
+func (n *Network) links() []Conditions {
+	links := make([]Conditions, len(n.sites))
 	for i, s := range n.sites {
 		links[i] = s.link
 		for _, limit := range s.limits {

@@ -23,7 +23,7 @@ func (k netem) available() bool {
 	return k.tc("qdisc add dev lo root netem\nqdisc del dev lo root\n") == nil
 }
 
-func (k netem) apply(links []Link) error {
+func (k netem) apply(links []Conditions) error {
 	return k.onUplinks(func(device string, site int) string { return qdiscs(device, links[site]) })
 }
 
@@ -35,7 +35,7 @@ func (k netem) lift() error {
 // only splits offloaded segments, which netem would lose whole. Netem loses and delays, and has a
 // rate only so that jitter does not reorder. The last is the link's rate and queue: netem's own limit
 // counts packets, its delay line's too, and so would drop small ones on a link that is far from full.
-func qdiscs(device string, l Link) string {
+func qdiscs(device string, l Conditions) string {
 	const frame = shaper.MTU + ethernetHeader
 	rate := (l.Mbit - l.OtherMbit) * 1e6 / 8 * frame / shaper.MTU // bytes a second
 	burst := frame + rate*timerSlack.Seconds()

@@ -62,14 +62,14 @@ func TestNetemIsExact(t *testing.T) {
 		t.Skip("TestNetemInAGuest runs this")
 	}
 	const ms = time.Millisecond
-	roomy := Link{Mbit: 1000, Queue: time.Second}
-	through := func(t *testing.T, link Link) *Network {
+	roomy := Conditions{Mbit: 1000, Queue: time.Second}
+	through := func(t *testing.T, link Conditions) *Network {
 		n := build(t, link, roomy)
 		require.Equal(t, "netem", n.Shaper())
 		return n
 	}
 	t.Run("delay", func(t *testing.T) {
-		near, far := tcpPair(t, through(t, Link{Mbit: 100, Queue: 50 * ms, Delay: 40 * ms}), "s0/0", "s1/0")
+		near, far := tcpPair(t, through(t, Conditions{Mbit: 100, Queue: 50 * ms, Delay: 40 * ms}), "s0/0", "s1/0")
 		took := min(roundTrip(t, near, far), roundTrip(t, near, far), roundTrip(t, near, far))
 		t.Log(took)
 		require.InDelta(t, 80*ms, took, float64(ms))
@@ -77,7 +77,7 @@ func TestNetemIsExact(t *testing.T) {
 	for _, size := range []int{100, 1500} {
 		t.Run(fmt.Sprint("rate and queue at ", size, " bytes"), func(t *testing.T) {
 			const bytesPerSecond = 100_000
-			n := through(t, Link{Mbit: 1, OtherMbit: 0.2, Queue: time.Second, Delay: 100 * ms})
+			n := through(t, Conditions{Mbit: 1, OtherMbit: 0.2, Queue: time.Second, Delay: 100 * ms})
 			near, far := udpPair(t, n, "s0/0", "s1/0")
 			datagram := make([]byte, size-28)
 			for range 3 * bytesPerSecond / size {
@@ -96,7 +96,7 @@ func TestNetemIsExact(t *testing.T) {
 	}
 	t.Run("TCP fills the link", func(t *testing.T) {
 		const size, payloadShare = 2 << 20, 1448.0 / 1500
-		near, far := tcpPair(t, through(t, Link{Mbit: 10, Queue: 50 * ms, Delay: 10 * ms}), "s0/0", "s1/0")
+		near, far := tcpPair(t, through(t, Conditions{Mbit: 10, Queue: 50 * ms, Delay: 10 * ms}), "s0/0", "s1/0")
 		require.NoError(t, push(near, far, size/4)) // past slow start
 		began := time.Now()
 		require.NoError(t, push(near, far, size))
@@ -106,7 +106,7 @@ func TestNetemIsExact(t *testing.T) {
 	})
 	t.Run("offloaded segments are lost one by one", func(t *testing.T) {
 		const segments, size = 50, 1000
-		near, far := udpPair(t, through(t, Link{Mbit: 100, Queue: time.Second, LossPercent: 50}), "s0/0", "s1/0")
+		near, far := udpPair(t, through(t, Conditions{Mbit: 100, Queue: time.Second, LossPercent: 50}), "s0/0", "s1/0")
 		setOption(t, near.(*net.UDPConn), func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, size) })
 		_, err := near.Write(make([]byte, segments*size))
 		require.NoError(t, err)

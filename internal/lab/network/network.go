@@ -28,8 +28,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/network/shaper"
 )
 
-// A Link describes a site's uplink.
-type Link = shaper.Link
+// Conditions describe a site's uplink.
+type Conditions = shaper.Conditions
 
 // Traffic counts the bytes that crossed an uplink each way.
 type Traffic = shaper.Traffic
@@ -38,7 +38,7 @@ type Traffic = shaper.Traffic
 type Site struct {
 	Name  cluster.Site
 	Nodes []cluster.Node
-	Link  Link
+	Link  Conditions
 }
 
 // Stats covers a network's whole life.
@@ -54,7 +54,7 @@ type Stats struct {
 type shaping interface {
 	name() string
 	// apply shapes the sites' uplinks, or changes how.
-	apply(links []Link) error
+	apply(links []Conditions) error
 	// lift undoes apply.
 	lift() error
 	stats() (shaper.Stats, error)

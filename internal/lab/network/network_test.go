@@ -24,12 +24,12 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var plain = Link{Mbit: 100, Queue: 50 * time.Millisecond, Delay: time.Millisecond}
+var plain = Conditions{Mbit: 100, Queue: 50 * time.Millisecond, Delay: time.Millisecond}
 
 func nodeOf(site, node int) cluster.Node { return cluster.Node(fmt.Sprint("s", site, "/", node)) }
 
 // build makes sites s0, s1, ... with nodes 0 to 2.
-func build(t testing.TB, links ...Link) *Network {
+func build(t testing.TB, links ...Conditions) *Network {
 	var sites []Site
 	for i, link := range links {
 		sites = append(sites, Site{Name: nodeOf(i, 0).Site(), Nodes: []cluster.Node{nodeOf(i, 0), nodeOf(i, 1), nodeOf(i, 2)}, Link: link})
@@ -167,7 +167,7 @@ func TestQueueDropsItsTailAndSlowLinkShortensIt(t *testing.T) {
 
 func TestLossComesInBurstsAndJitterKeepsOrder(t *testing.T) {
 	const blasts, count = 4, 15000 // so many that netem, which has no seed, stays within the bounds
-	roomy := Link{Mbit: 100, Queue: time.Second, Delay: 3 * time.Millisecond, Jitter: 2 * time.Millisecond}
+	roomy := Conditions{Mbit: 100, Queue: time.Second, Delay: 3 * time.Millisecond, Jitter: 2 * time.Millisecond}
 	lossy := roomy
 	lossy.LossPercent, lossy.LossBurst = 5, 4
 	n := build(t, lossy, roomy)

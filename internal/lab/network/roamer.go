@@ -12,7 +12,7 @@ import (
 // that distance, and no site's uplink. Otherwise it is a site of one node, so Cut and SlowLink take its name.
 type Roamer struct {
 	Name cluster.Site // no site's
-	Link Link
+	Link Conditions
 }
 
 // Node returns the name by which Do and Dial know the machine.

@@ -13,7 +13,7 @@ import (
 
 func TestARoamerIsAsFarFromEachSiteAsItIsPlaced(t *testing.T) {
 	const ms = time.Millisecond
-	remote := Link{Mbit: 100, Queue: 50 * ms, Delay: time.Minute}
+	remote := Conditions{Mbit: 100, Queue: 50 * ms, Delay: time.Minute}
 	sites := []Site{{Name: "s0", Nodes: []cluster.Node{nodeOf(0, 0)}, Link: remote}, {Name: "s1", Nodes: []cluster.Node{nodeOf(1, 0)}, Link: remote}}
 	ann := Roamer{Name: "ann", Link: plain}
 	n, err := New(sites, 1, ann)

@@ -27,7 +27,7 @@ var everywhere = &net.IPNet{IP: net.IP{10, 201, 0, 0}, Mask: net.CIDRMask(16, 32
 type site struct {
 	name   cluster.Site
 	index  int
-	link   Link
+	link   Conditions
 	limits []float64 // Mbit/s of each slow-link fault in force
 
 	distances []time.Duration // a roamer's, one way, by the sites' indexes; nil for a site

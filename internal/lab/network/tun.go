@@ -96,7 +96,7 @@ func divertRule() *netlink.Rule {
 	return rule
 }
 
-func (t *tun) apply(links []Link) error {
+func (t *tun) apply(links []Conditions) error {
 	if err := t.shaper.Set(links); err != nil || t.diverted {
 		return err
 	}

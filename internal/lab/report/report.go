@@ -104,10 +104,10 @@ func NewService(waited time.Duration, bytes int64, trips []time.Duration) *Servi
 
 // A Phase is one repeat of one of the scenario's phases.
 type Phase struct {
-	Name   string           `json:"name"`
-	Length Millis           `json:"length_ms"`
-	Links  map[string]Link  `json:"links"`
-	Nodes  map[string]Usage `json:"nodes"`
+	Name   string             `json:"name"`
+	Length Millis             `json:"length_ms"`
+	Links  map[string]Traffic `json:"links"`
+	Nodes  map[string]Usage   `json:"nodes"`
 }
 
 // Usage is what a node's daemon took from the machine, sampled once a second.
@@ -118,8 +118,8 @@ type Usage struct {
 	MedianAnonBytes int64  `json:"median_anon_bytes"`
 }
 
-// A Link counts the bytes that crossed a site's uplink.
-type Link struct {
+// A Traffic counts the bytes that crossed a site's uplink.
+type Traffic struct {
 	UpBytes   uint64 `json:"up_bytes"`
 	DownBytes uint64 `json:"down_bytes"`
 }

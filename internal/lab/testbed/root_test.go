@@ -18,7 +18,7 @@ import (
 
 func sites(count int) (all []Site) {
 	for i := range count {
-		all = append(all, Site{Name: cluster.Site(fmt.Sprint("s", i)), Nodes: 3, Link: network.Link{Mbit: 100, Queue: time.Second}})
+		all = append(all, Site{Name: cluster.Site(fmt.Sprint("s", i)), Nodes: 3, Link: network.Conditions{Mbit: 100, Queue: time.Second}})
 	}
 	return all
 }

@@ -33,9 +33,9 @@ import (
 type Site struct {
 	Name         cluster.Site
 	Nodes        int
-	Link         network.Link // its rate is also the nodes' uplink_mbit
-	Memory       config.Size  // for desktops, on each node; zero means no limit
-	SharedLayers []string     // absolute paths of read-only folders of base layers
+	Link         network.Conditions // its rate is also the nodes' uplink_mbit
+	Memory       config.Size        // for desktops, on each node; zero means no limit
+	SharedLayers []string           // absolute paths of read-only folders of base layers
 }
 
 // Options describe a cluster.

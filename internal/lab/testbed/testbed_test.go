@@ -21,7 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
-var oneSite = []Site{{Name: "north", Nodes: 3, Link: network.Link{Mbit: 100}}}
+var oneSite = []Site{{Name: "north", Nodes: 3, Link: network.Conditions{Mbit: 100}}}
 
 const (
 	victim  = "north/1"

@@ -26,7 +26,7 @@ func main() {
 
 func run() error {
 	sites := []network.Site{site("a", 2*ms), site("b", 8*ms), site("c", 30*ms)} // 20, 64 and 76 ms apart
-	client := network.Roamer{Name: "client", Link: network.Link{Mbit: 1000, Queue: 50 * ms, LossPercent: 0.1}}
+	client := network.Roamer{Name: "client", Link: network.Conditions{Mbit: 1000, Queue: 50 * ms, LossPercent: 0.1}}
 	wan, err := network.New(sites, 1, client)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func run() error {
 
 // site has a delay one way to the core. A path crosses two uplinks, and so loses 0.1%.
 func site(name cluster.Site, delay time.Duration) network.Site {
-	s := network.Site{Name: name, Link: network.Link{Mbit: 100, Queue: 50 * ms, Delay: delay, LossPercent: 0.05}}
+	s := network.Site{Name: name, Link: network.Conditions{Mbit: 100, Queue: 50 * ms, Delay: delay, LossPercent: 0.05}}
 	for i := range 3 {
 		s.Nodes = append(s.Nodes, cluster.Node(fmt.Sprint(name, "/", i+1)))
 	}

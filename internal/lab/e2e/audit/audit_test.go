@@ -135,7 +135,7 @@ func start(t *testing.T) *audit {
 	}
 	add("large", sites[0], large, largeMemory)
 	for i, site := range sites {
-		link := network.Link{Mbit: 100, Queue: 50 * time.Millisecond, Delay: time.Duration(i+1) * 5 * time.Millisecond, LossPercent: 0.1}
+		link := network.Conditions{Mbit: 100, Queue: 50 * time.Millisecond, Delay: time.Duration(i+1) * 5 * time.Millisecond, LossPercent: 0.1}
 		options.Sites = append(options.Sites, testbed.Site{Name: cluster.Site(site), Nodes: 3, Link: link})
 		add(fmt.Sprint("quiet", i), site, quiet, smallMemory)
 		add(fmt.Sprint("busy", i), site, busy, smallMemory)

@@ -48,7 +48,7 @@ type exchange struct {
 }
 
 func (d *desktop) laptop() network.Roamer {
-	return network.Roamer{Name: cluster.Site(d.name), Link: network.Link{Mbit: 50, Queue: 50 * time.Millisecond, Delay: 2 * time.Millisecond, LossPercent: 0.5}}
+	return network.Roamer{Name: cluster.Site(d.name), Link: network.Conditions{Mbit: 50, Queue: 50 * time.Millisecond, Delay: 2 * time.Millisecond, LossPercent: 0.5}}
 }
 
 // openSession starts a session on the laptop. It asks for no moves, so that the audit knows of every request.

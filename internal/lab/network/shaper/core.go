@@ -26,7 +26,7 @@ func (s *sharedLane) pass(now time.Duration, size int) (time.Duration, bool) {
 	return s.lane.pass(now, size)
 }
 
-func (s *sharedLane) set(link Link) {
+func (s *sharedLane) set(link Conditions) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lane.link = link
@@ -38,7 +38,7 @@ func (s *sharedLane) bytes() uint64 {
 	return s.lane.bytes
 }
 
-func newCore(links []Link, seed uint64) *core {
+func newCore(links []Conditions, seed uint64) *core {
 	c := &core{epoch: time.Now(), up: make([]sharedLane, len(links)), down: make([]sharedLane, len(links))}
 	c.distances = make([]atomic.Pointer[[]time.Duration], len(links))
 	seeds := rand.New(rand.NewPCG(seed, 0))
@@ -52,7 +52,7 @@ func newCore(links []Link, seed uint64) *core {
 
 func (c *core) now() time.Duration { return time.Since(c.epoch) }
 
-func (c *core) set(links []Link) {
+func (c *core) set(links []Conditions) {
 	for site, link := range links {
 		c.up[site].set(link)
 		c.down[site].set(link)

@@ -12,8 +12,8 @@ const MTU = 1500
 // maxBurst ends a loss burst, which would otherwise eat every retransmission on a quiet link.
 const maxBurst = 10 * time.Millisecond
 
-// A Link describes a site's uplink. Every field applies to each direction by itself.
-type Link struct {
+// Conditions describe a site's uplink. Every field applies to each direction by itself.
+type Conditions struct {
 	Mbit        float64       // rate, counting whole IP packets
 	Queue       time.Duration // a packet that finds a longer backlog is dropped
 	Delay       time.Duration // one way, between the site and the core
@@ -24,7 +24,7 @@ type Link struct {
 }
 
 // Check says why no link can be like l, if none can.
-func (l Link) Check() error {
+func (l Conditions) Check() error {
 	switch {
 	case !(l.Mbit > 0):
 		return fmt.Errorf("a rate of %v Mbit/s is not above zero", l.Mbit)
@@ -43,7 +43,7 @@ func (l Link) Check() error {
 // A lane is one direction of a link: a rate queue, then loss, then a delay line.
 // It works in virtual time, so a late caller changes no packet's fate.
 type lane struct {
-	link   Link
+	link   Conditions
 	random *rand.Rand
 	bytes  uint64 // that passed the queue, lost or not
 

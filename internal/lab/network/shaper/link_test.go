@@ -10,14 +10,16 @@ import (
 	"pgregory.net/rapid"
 )
 
-func newLane(link Link, seed uint64) *lane { return &newCore([]Link{link}, seed).up[0].lane }
+func newLane(link Conditions, seed uint64) *lane {
+	return &newCore([]Conditions{link}, seed).up[0].lane
+}
 
 func TestLaneKeepsOrderAndBounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		millis := func(name string) time.Duration {
 			return time.Duration(rapid.IntRange(0, 50).Draw(t, name)) * time.Millisecond
 		}
-		link := Link{Mbit: rapid.Float64Range(1, 1000).Draw(t, "mbit"), Queue: millis("queue"), Delay: millis("delay"), Jitter: millis("jitter")}
+		link := Conditions{Mbit: rapid.Float64Range(1, 1000).Draw(t, "mbit"), Queue: millis("queue"), Delay: millis("delay"), Jitter: millis("jitter")}
 		l := newLane(link, rapid.Uint64().Draw(t, "seed"))
 		onWire := time.Duration(MTU * 8e3 / link.Mbit)
 		var now, last time.Duration
@@ -34,7 +36,7 @@ func TestLaneKeepsOrderAndBounds(t *testing.T) {
 
 func TestLaneGivesWhatOtherTenantsLeave(t *testing.T) {
 	for _, other := range []float64{0, 15} {
-		l := newLane(Link{Mbit: 100, OtherMbit: other, Queue: 50 * time.Millisecond}, 1)
+		l := newLane(Conditions{Mbit: 100, OtherMbit: other, Queue: 50 * time.Millisecond}, 1)
 		var wait time.Duration
 		for now := time.Duration(0); now < 10*time.Second; now += 50 * time.Microsecond {
 			if due, ok := l.pass(now, MTU); ok {
@@ -73,20 +75,20 @@ func TestLaneLoss(t *testing.T) {
 		{20 * time.Millisecond, 2, 5, 1}, // time ends every burst, and the share lost still holds
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			percent, mean := losses(newLane(Link{Mbit: 100, LossPercent: c.percent, LossBurst: c.burst}, 1), c.gap)
+			percent, mean := losses(newLane(Conditions{Mbit: 100, LossPercent: c.percent, LossBurst: c.burst}, 1), c.gap)
 			require.InEpsilon(t, c.percent, percent, 0.07)
 			require.InEpsilon(t, c.mean, mean, 0.07)
 		})
 	}
 	for _, want := range []float64{0, 100} {
-		percent, _ := losses(newLane(Link{Mbit: 100, LossPercent: want, LossBurst: 3}, 1), time.Millisecond)
+		percent, _ := losses(newLane(Conditions{Mbit: 100, LossPercent: want, LossBurst: 3}, 1), time.Millisecond)
 		require.Equal(t, want, percent)
 	}
 }
 
 func TestSeedDecidesLoss(t *testing.T) {
 	draw := func(seed uint64) float64 {
-		percent, _ := losses(newLane(Link{Mbit: 100, LossPercent: 10}, seed), time.Millisecond)
+		percent, _ := losses(newLane(Conditions{Mbit: 100, LossPercent: 10}, seed), time.Millisecond)
 		return percent
 	}
 	require.Equal(t, draw(1), draw(1))
@@ -94,8 +96,8 @@ func TestSeedDecidesLoss(t *testing.T) {
 }
 
 func TestCheck(t *testing.T) {
-	require.NoError(t, Link{Mbit: 0.5}.Check())
-	for want, link := range map[string]Link{
+	require.NoError(t, Conditions{Mbit: 0.5}.Check())
+	for want, link := range map[string]Conditions{
 		"rate":          {Mbit: math.NaN()},
 		"other traffic": {Mbit: 10, OtherMbit: 10},
 		"negative":      {Mbit: 10, Jitter: -1},

@@ -41,7 +41,7 @@ type Stats struct {
 // A request sets the links and a roamer's distances, if it has any. The first has the links and starts the work.
 type request struct {
 	Seed  uint64
-	Links []Link
+	Links []Conditions
 
 	Roamer    int
 	Distances []time.Duration
@@ -54,7 +54,7 @@ type Shaper struct {
 
 // Start shapes the packets of devices, which are non-blocking TUN devices
 // without packet information, one for each link. The caller may then close them.
-func Start(devices []*os.File, links []Link, seed uint64) (*Shaper, error) {
+func Start(devices []*os.File, links []Conditions, seed uint64) (*Shaper, error) {
 	cmd := role.Command()
 	cmd.ExtraFiles = devices
 	// No port waits for the Go scheduler, and packets are reused, so the collector has no need to run.
@@ -83,7 +83,7 @@ func startUrgent[T any](start func() (T, error)) (T, error) {
 }
 
 // Set changes the links. Packets that are past a queue keep their times.
-func (s *Shaper) Set(links []Link) error {
+func (s *Shaper) Set(links []Conditions) error {
 	_, err := s.child.Call(request{Links: links})
 	return err
 }

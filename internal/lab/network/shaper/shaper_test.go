@@ -20,8 +20,8 @@ func TestShaperCarriesPacketsBetweenSites(t *testing.T) {
 		defer out.Close()
 		inner, outer = append(inner, in), append(outer, out)
 	}
-	link := Link{Mbit: 100, Queue: time.Second, Delay: 5 * time.Millisecond, Jitter: time.Millisecond}
-	s, err := Start(inner, []Link{link, link}, 1)
+	link := Conditions{Mbit: 100, Queue: time.Second, Delay: 5 * time.Millisecond, Jitter: time.Millisecond}
+	s, err := Start(inner, []Conditions{link, link}, 1)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, s.Close()) }()
 
