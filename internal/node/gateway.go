@@ -37,7 +37,7 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 	if id.IsOperator() {
 		return n.book.View().CheckAdmin(id)
 	}
-	n.site.Do(func() {
+	n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 		if n.site.Agent.Current() {
 			err = n.site.Agent.State().CheckToken(n.cfg.Name, desktop, id, time.Now())
 		}

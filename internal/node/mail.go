@@ -91,5 +91,5 @@ func (m *mail) deliver(from cluster.Node, payload []byte) {
 	}
 	m.hook.message("received", msg)
 	sender := cluster.Member{Node: from, Incarnation: cluster.Incarnation(binary.BigEndian.Uint64(payload))}
-	m.site.Do(func() { m.site.Agent.Receive(sender, msg) })
+	m.site.Deliver(sender, msg)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -178,7 +179,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return disks.Serve(ctx, guests) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Site: n.site, Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
+			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, DryRun: n.mover.DryRun, AttachDisk: disks.Attach, Uplink: n.mail.link.Policy,
 			Monitor: monitor, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Load: n.mail.link.Load,
@@ -271,9 +272,8 @@ func (n *node) erase(e ledger.Erasure) error {
 }
 
 func (n *node) uplink() (scheduler cluster.Node, _ uplink.Policy) {
-	var set ledger.Uplink
-	n.site.Do(func() { scheduler, set = n.site.Agent.Leader(), n.site.Agent.State().Uplink })
-	return scheduler, uplink.Policy{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * uplink.Mbit), CopyAhead: !set.NoCopyAhead}
+	set := n.site.Agent.Uplink()
+	return n.site.Agent.Leader(), uplink.Policy{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * uplink.Mbit), CopyAhead: !set.NoCopyAhead}
 }
 
 func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Control, error)) {

@@ -12,16 +12,50 @@ import (
 // ErrStopped means that the loop has stopped and will call nothing more.
 var ErrStopped = errors.New("the node is shutting down")
 
-// Real is a Loop on the machine's clocks. It is a lock rather than a goroutine,
-// which spares every disk write several trips through the scheduler.
+// A Priority orders the callbacks that wait for a loop. Those of one priority run in the order that they came.
+type Priority uint8
+
+// The priorities, first to run first.
+const (
+	High   Priority = iota // the node's lease, and the log that it rests on
+	Normal                 // desktops' disks, cutovers and the rest of the control plane
+	Low                    // answering clients, of whom there may be any number
+	priorities
+)
+
+// maxPosted bounds the callbacks of one priority behind which Post adds another.
+const maxPosted = 4096
+
+// Real is a Loop on the machine's clocks, at one priority.
+//
+// The loop has no goroutine while it is idle, and Do then runs its callback in the caller's, which spares every disk write
+// several trips through the scheduler. Callbacks that have had to wait are run by one goroutine, one after another.
+// A lock would have to wake each waiter in turn, which is slowest just when the machine is short of cores.
 type Real struct {
-	mu      sync.Mutex // held while a callback runs
-	stopped chan struct{}
-	workers sync.WaitGroup
+	*queues
+	priority Priority
 }
 
-// NewReal returns a running loop.
-func NewReal() *Real { return &Real{stopped: make(chan struct{})} }
+// queues is what a loop's priorities share.
+type queues struct {
+	stopped chan struct{}
+	workers sync.WaitGroup
+
+	mu      sync.Mutex // guards what follows, and is not held while a callback runs
+	busy    bool       // always while any callback waits
+	waiting [priorities][]call
+}
+
+type call struct {
+	f    func()
+	done chan struct{} // nil if nobody waits
+}
+
+// NewReal returns a running loop, at Normal priority.
+func NewReal() *Real { return &Real{&queues{stopped: make(chan struct{})}, Normal} }
+
+// At returns the same loop at another priority.
+func (r *Real) At(p Priority) *Real { return &Real{r.queues, p} }
 
 // Now implements Loop.
 func (*Real) Now() clock.Time { return clock.Now() }
@@ -40,14 +74,67 @@ func (r *Real) Go(work, done func()) {
 	})
 }
 
-// Do runs f on the loop, unless the loop has stopped. It must not be called from the loop.
+// Do runs f on the loop, unless the loop has stopped, and waits for it. It must not be called from the loop.
 func (r *Real) Do(f func()) {
 	r.mu.Lock()
+	if r.busy {
+		c := call{f, make(chan struct{})}
+		r.waiting[r.priority] = append(r.waiting[r.priority], c)
+		r.mu.Unlock()
+		<-c.done
+		return
+	}
+	r.busy = true
+	r.mu.Unlock()
+	defer func() {
+		if c, ok := r.next(); ok {
+			go r.drain(c)
+		}
+	}()
+	r.run(call{f: f})
+}
+
+// Post is Do that never waits, for a message that may be lost. It drops f if too many callbacks are waiting.
+func (r *Real) Post(f func()) {
+	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.busy {
+		r.busy = true
+		go r.drain(call{f: f})
+	} else if len(r.waiting[r.priority]) < maxPosted {
+		r.waiting[r.priority] = append(r.waiting[r.priority], call{f: f})
+	}
+}
+
+// next takes the callback whose turn it is. If there is none, the loop is idle.
+func (q *queues) next() (c call, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for p, calls := range q.waiting {
+		if len(calls) > 0 {
+			c, calls[0], q.waiting[p] = calls[0], call{}, calls[1:]
+			return c, true
+		}
+	}
+	q.busy = false
+	return c, false
+}
+
+// drain runs callbacks, from c on, until none waits.
+func (q *queues) drain(c call) {
+	for more := true; more; c, more = q.next() {
+		q.run(c)
+	}
+}
+
+func (q *queues) run(c call) {
 	select {
-	case <-r.stopped:
+	case <-q.stopped:
 	default:
-		f()
+		c.f()
+	}
+	if c.done != nil {
+		close(c.done)
 	}
 }
 

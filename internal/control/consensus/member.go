@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -114,7 +115,8 @@ type Member struct {
 	conf     *pb.ConfState
 	applied  uint64
 	lead     uint64
-	heard    clock.Time // from the leader
+	leader   atomic.Pointer[cluster.Node] // its name
+	heard    clock.Time                   // from the leader
 	campaign clock.Time
 	asked    clock.Time
 	leased   clock.Time
@@ -159,6 +161,7 @@ func (m *Member) learn(s Site) {
 	for _, node := range s.Nodes {
 		m.names[raftID(node)] = node
 	}
+	m.setLead(m.lead) // whose name may be new
 }
 
 // SetSite tells a member that has started of a change to its site. The leader's Rebalance brings new nodes in.
@@ -211,15 +214,21 @@ func (m *Member) admit(log *logImage) {
 			m.cfg.Failed(fmt.Errorf("start Raft: %w", err))
 			return
 		}
-		m.raft, m.lead, m.barriers = node, raft.None, nil
+		m.raft, m.barriers = node, nil
+		m.setLead(raft.None)
 		m.postponeElection()
 		m.cfg.Admitted()
 		m.handleReady()
 	})
 }
 
-// Leader returns the node that leads, as far as this one knows.
-func (m *Member) Leader() cluster.Node { return m.names[m.lead] }
+// Leader returns the node that leads, as far as this one knows. Any goroutine may call it.
+func (m *Member) Leader() cluster.Node { return *m.leader.Load() }
+
+func (m *Member) setLead(id uint64) {
+	m.lead = id
+	m.leader.Store(new(m.names[id]))
+}
 
 // Leading returns the term in which this member leads, if it does.
 func (m *Member) Leading() (term uint64, ok bool) {

@@ -31,7 +31,7 @@ func (m *Member) handleReady() {
 			}
 		}
 		if ready.SoftState != nil && ready.Lead != m.lead {
-			if m.lead = ready.Lead; m.lead != raft.None {
+			if m.setLead(ready.Lead); m.lead != raft.None {
 				m.cfg.Log.Info("the ledger has a new leader", "leader", m.Leader())
 				m.cfg.Elected()
 			}

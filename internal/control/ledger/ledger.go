@@ -15,8 +15,12 @@ const (
 	// format is the first byte of every entry and snapshot.
 	format = 1
 
-	maxBatch    = 256
-	repeatAfter = 250 * time.Millisecond
+	maxBatch = 256
+
+	// A batch that has not been applied is offered again after repeatAfter, and then ever less often. Every copy that
+	// reaches the log costs every node, and a ledger that is merely slow has lost none.
+	repeatAfter  = 250 * time.Millisecond
+	repeatAtMost = time.Second
 )
 
 // ErrUncertain means that a command was applied or refused while this node was not following the log.
@@ -84,6 +88,7 @@ type Ledger struct {
 	number uint64     // the entry's batch
 
 	inFlight int
+	repeat   time.Duration // the wait after the entry is next offered
 }
 
 type proposal struct {
@@ -127,7 +132,8 @@ func (l *Ledger) Resubmit() {
 	switch {
 	case l.entry != nil:
 		l.cfg.Submit(l.entry)
-		l.alarm.In(repeatAfter)
+		l.alarm.In(l.repeat)
+		l.repeat = min(2*l.repeat, repeatAtMost)
 	case len(l.queue) > 0 && l.Joined() != 0:
 		b := batch{Number: l.number + 1, Orders: map[int]Event{}, Desktops: map[int]string{}, Needs: map[int]int{}}
 		for i, p := range l.queue[:min(len(l.queue), maxBatch)] {
@@ -148,6 +154,7 @@ func (l *Ledger) Resubmit() {
 func (l *Ledger) submit(b batch) {
 	b.By, b.Daemon, b.Now = l.cfg.Self, l.cfg.Daemon, l.cfg.Loop.Wall()
 	l.entry, l.number, l.inFlight = wire.Append([]byte{format}, b), b.Number, len(b.Commands)
+	l.repeat = repeatAfter
 	l.Resubmit()
 }
 

@@ -8,12 +8,14 @@
 package site
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -38,6 +40,9 @@ type Config struct {
 	Memory        int64 // for desktops
 	FailoverAfter time.Duration
 	SnapshotEvery uint64 // entries of the ledger; zero for the default
+
+	// LeaseLoop, unless it is nil, is Loop at a higher priority, for the work that the node's lease waits for.
+	LeaseLoop loop.Loop
 
 	Loop loop.Loop
 	Rand *rand.Rand
@@ -94,14 +99,18 @@ type Agent struct {
 	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
 
 	announceAlarm *loop.Alarm
+	stalls        stallQueue
+	proposed      map[ledger.Command]bool // by proposeOnce, and not yet applied
+	uplink        atomic.Pointer[ledger.Uplink]
 }
 
 // Open reads the node's ledger. It blocks, so it is called before the loop runs anything else.
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{}, removing: map[string]bool{},
-		tasks: map[string]*task{}, searches: map[uint64]*search{},
+		tasks: map[string]*task{}, searches: map[uint64]*search{}, proposed: map[ledger.Command]bool{},
 	}
+	a.uplink.Store(new(ledger.Uplink))
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
@@ -115,7 +124,7 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	var err error
 	a.member, err = consensus.Open(consensus.Config{
-		Self: cfg.Self.Node, Site: a.group(), Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
+		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.FS, Path: path.Join(cfg.Dir, "ledger"), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
 		Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
@@ -147,6 +156,23 @@ func (a *Agent) Current() bool { return a.joined != 0 && a.now() < a.lease }
 
 // Propose applies a command to the ledger once, however long that takes, and calls done unless it is nil.
 func (a *Agent) Propose(c ledger.Command, done func(error)) { a.ledger.Propose(c, done) }
+
+// proposeOnce is Propose for a command that a repeated message asks for. It does nothing while an equal command
+// is on its way, so a slow ledger, whose answers are late, is not given more to do by the repeats.
+func proposeOnce[C interface {
+	ledger.Command
+	comparable
+}](a *Agent, c C, done func(error)) {
+	if a.proposed[c] {
+		return
+	}
+	a.proposed[c] = true
+	a.Propose(c, func(err error) {
+		if delete(a.proposed, c); done != nil {
+			done(err)
+		}
+	})
+}
 
 // Poke makes the agent look at a desktop again, as it must when the desktop's process has ended.
 func (a *Agent) Poke(name string) {
@@ -242,6 +268,7 @@ func (a *Agent) desktopsDir() string { return path.Join(a.cfg.Dir, "desktops") }
 
 // changed follows the ledger.
 func (a *Agent) changed(names []string) {
+	a.uplink.Store(new(a.ledger.Uplink))
 	switch joined := a.ledger.Joined(); {
 	case a.ledger.Nodes[a.cfg.Self.Node].Health == ledger.Lost:
 		a.quit(ErrLost)
@@ -295,6 +322,9 @@ func (a *Agent) leased(until clock.Time) {
 	a.lease = until
 	if a.joined == 0 {
 		a.ledger.Join()
+		return
+	}
+	if until <= a.now() { // it has come too late to let anything run
 		return
 	}
 	lapsed := a.now() >= a.passed

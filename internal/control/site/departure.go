@@ -63,7 +63,8 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 		}
 		open.Replicas[0], open.Replicas[i] = open.Replicas[i], open.Replicas[0]
 	}
-	d.noteLapse() // the history leaves as it is when the attempt opens
+	d.noteLapse()
+	a.recordStalls(name) // the history leaves as it is when the attempt opens
 	p := &Departure{d: d, events: events}
 	d.departure = p
 	a.Propose(open, func(err error) {

@@ -33,7 +33,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 		a.noticed(from, msg)
 	case Noticed:
 		if a.tasks[msg.Name] != nil {
-			a.Propose(ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
+			proposeOnce(a, ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
 		}
 	case Locate:
 		a.sought(msg)
@@ -59,9 +59,9 @@ func (a *Agent) noticed(from cluster.Node, n Notice) {
 	case a.ledger.Knows(n.Name, n.Epoch):
 		confirm(nil)
 	case n.Site == a.site() && !n.Deleted:
-		a.Propose(ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site()}, confirm)
+		proposeOnce(a, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site()}, confirm)
 	default:
-		a.Propose(ledger.Learn(n), confirm)
+		proposeOnce(a, ledger.Learn(n), confirm)
 	}
 }
 
@@ -69,7 +69,7 @@ func (a *Agent) claimed(from cluster.Node, c Claim) {
 	if !a.ledger.Grants(c.Name) {
 		return
 	}
-	a.Propose(ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
+	proposeOnce(a, ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
 		if rec := a.ledger.Desktop(c.Name); err == nil && (rec.Spec.ID != c.ID || rec.Site != from.Site() || rec.Presence == ledger.Deleted) {
 			a.Send(from, Taken{c})
 		}

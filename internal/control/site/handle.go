@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -24,7 +26,8 @@ type Handle struct {
 func OpenHandle(cfg Config) (*Handle, error) {
 	h := &Handle{Real: loop.NewReal(), changes: map[string]chan struct{}{}}
 	changed := cfg.Changed
-	cfg.Loop, cfg.Changed = h.Real, func(d *ledger.Desktop) {
+	cfg.Loop, cfg.LeaseLoop = h.Real, h.Real.At(loop.High)
+	cfg.Changed = func(d *ledger.Desktop) {
 		if c, ok := h.changes[d.Name]; ok {
 			close(c)
 			delete(h.changes, d.Name)
@@ -34,6 +37,20 @@ func OpenHandle(cfg Config) (*Handle, error) {
 	var err error
 	h.Agent, err = Open(cfg)
 	return h, err
+}
+
+// At returns a handle whose calls wait for the loop at another priority.
+func (h *Handle) At(p loop.Priority) *Handle { return &Handle{h.Real.At(p), h.Agent, h.changes} }
+
+// Deliver gives the agent one of Messages. Only a replica's message, which may be large, makes the caller wait:
+// datagrams share one reader with users' packets.
+func (h *Handle) Deliver(from cluster.Member, msg any) {
+	receive := func() { h.Agent.Receive(from, msg) }
+	if Lane(msg) == wan.Bulk {
+		h.Do(receive)
+	} else {
+		h.Real.At(priority(msg)).Post(receive)
+	}
 }
 
 // Close stops the loop and closes the agent.

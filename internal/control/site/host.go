@@ -7,8 +7,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
-	"github.com/driftdesk/driftdesk/internal/control/handoff"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -102,26 +100,6 @@ func (d *desktop) renew(lapsed bool) {
 func (d *desktop) noteLapse() {
 	if m := d.machine; m != nil && !m.Paused() {
 		d.stalled(d.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
-	}
-}
-
-// stalled records a stop that has just ended, if it broke the limit.
-func (d *desktop) stalled(length time.Duration, cause string) {
-	if length > handoff.MaxFreeze {
-		d.log.Warn("the desktop stalled", "length", length, "cause", cause)
-		d.Propose(ledger.RecordStall{Name: d.name, Length: length, Cause: cause}, nil)
-		if p := d.departure; p != nil && !p.frozen { // the attempt carries the history as it was, so the next one must
-			p.Abandon("the desktop has just stalled")
-		}
-	}
-}
-
-// Stalled records a stop that the agent could not see, for every desktop that runs on this node.
-func (a *Agent) Stalled(length time.Duration, cause string) {
-	for name, d := range a.desktops {
-		if d.record.Started && a.Hosting(name).Machine != nil {
-			d.stalled(length, cause)
-		}
 	}
 }
 

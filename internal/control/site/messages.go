@@ -1,6 +1,7 @@
 package site
 
 import (
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
@@ -45,4 +46,15 @@ func Lane(msg any) wan.Lane {
 		return wan.Relayed
 	}
 	return wan.Datagram
+}
+
+// priority says which of Messages go first at a node that cannot keep up.
+func priority(msg any) loop.Priority {
+	switch msg.(type) {
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
+		return loop.High
+	case Locate, Claim, Notice, Noticed: // their number goes by that of requests, and each is repeated until answered
+		return loop.Low
+	}
+	return loop.Normal
 }

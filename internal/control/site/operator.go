@@ -11,6 +11,9 @@ import (
 // Leader returns the node that leads the site's ledger, as far as this one knows.
 func (a *Agent) Leader() cluster.Node { return a.member.Leader() }
 
+// Uplink returns what operators have set for the site's uplink. Any goroutine may call it, and Leader.
+func (a *Agent) Uplink() ledger.Uplink { return *a.uplink.Load() }
+
 // Votes reports whether a node is one of the ledger's voters.
 func (a *Agent) Votes(node cluster.Node) bool { return a.member.Votes(node) }
 

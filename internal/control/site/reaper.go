@@ -147,9 +147,9 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 	rec := s.ledger.Desktop(p.Name)
 	if a := rec.Attempt; a != nil && !a.Inbound() && rec.Spec.ID == p.ID && p.Epoch > a.Epoch {
 		// It can only have been deleted elsewhere if it moved. The verdict may never come, and it must not resume here then.
-		s.Propose(ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
+		proposeOnce(s.Agent, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
 	} else if !s.ledger.Heeded(p.Sighting) {
-		s.Propose(ledger.Purge(p), nil)
+		proposeOnce(s.Agent, ledger.Purge(p), nil)
 	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); len(e.Nodes) == 0 {
 		s.Send(from, Purged(p))
 	}
@@ -157,6 +157,6 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 
 func (s *reaper) purged(from cluster.Node, p Purged) {
 	if e, _ := s.ledger.Erasure(p.Name, p.ID); slices.Contains(e.Sites, from.Site()) {
-		s.Propose(ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
+		proposeOnce(s.Agent, ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
 	}
 }

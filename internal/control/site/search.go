@@ -15,6 +15,9 @@ const (
 	locateRepeat = 150 * time.Millisecond
 	askAllAfter  = 6  // repeats in which no registrar has answered
 	giveUpAfter  = 20 // repeats
+
+	// With more searches than this under way, each is repeated less often, so that a node's repeats have a bound.
+	fewSearches = 64
 )
 
 // The ways in which a search fails.
@@ -125,7 +128,7 @@ func (s *search) repeat() {
 	for _, site := range sites {
 		s.sendSite(site, s.turn+int(s.query.Search>>48), s.query)
 	}
-	s.cfg.Loop.After(locateRepeat, s.repeat)
+	s.cfg.Loop.After(locateRepeat*time.Duration(1+len(s.searches)/fewSearches), s.repeat)
 }
 
 func (s *search) answered(l Located) {

@@ -90,7 +90,7 @@ func (a *Agent) inquired(from cluster.Node, q handoff.Inquiry) {
 	case settled:
 		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest})
 	default:
-		a.Propose(ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
+		proposeOnce(a, ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
 	}
 }
 
@@ -102,7 +102,7 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 		}
 	}
 	if attempt := a.ledger.Desktop(v.Desktop).Attempt; attempt != nil && attempt.Epoch == v.Epoch && attempt.To.Site() == from.Site() {
-		a.Propose(ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
+		proposeOnce(a, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
 	} else {
 		confirm(nil)
 	}
@@ -110,6 +110,6 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 
 func (a *Agent) confirmed(from cluster.Node, c handoff.Closed) {
 	if slices.Contains(a.ledger.Desktop(c.Desktop).Owed, ledger.Owed{Epoch: c.Epoch, Site: from.Site()}) {
-		a.Propose(ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
+		proposeOnce(a, ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
 	}
 }

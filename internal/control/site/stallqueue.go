@@ -1,0 +1,82 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// maxRecording is how many stalls a node offers the ledger at a time.
+const maxRecording = 32
+
+// A stallQueue holds the stalls that the ledger has yet to be told of.
+//
+// What stalls one desktop mostly stalls all of a node's, and the cause is often a ledger that cannot keep up. So a desktop has
+// at most one stall of each cause waiting, the longest, and the queue is recorded only as fast as the ledger takes it.
+type stallQueue struct {
+	order     []string // of desktops; it may name some that have nothing waiting
+	waiting   map[string][]ledger.RecordStall
+	recording int
+}
+
+func (q *stallQueue) add(s ledger.RecordStall) {
+	if q.waiting == nil {
+		q.waiting = map[string][]ledger.RecordStall{}
+	}
+	own := q.waiting[s.Name]
+	if len(own) == 0 {
+		q.order = append(q.order, s.Name)
+	}
+	if i := slices.IndexFunc(own, func(other ledger.RecordStall) bool { return other.Cause == s.Cause }); i >= 0 {
+		own[i].Length = max(own[i].Length, s.Length)
+	} else {
+		q.waiting[s.Name] = append(own, s)
+	}
+}
+
+// stalled records a stop that has just ended, if it broke the limit.
+func (d *desktop) stalled(length time.Duration, cause string) {
+	if length <= handoff.MaxFreeze {
+		return
+	}
+	d.stalls.add(ledger.RecordStall{Name: d.name, Length: length, Cause: cause})
+	if d.departure != nil || d.arrival != nil { // the record is about to change sites
+		d.recordStalls(d.name)
+	}
+	d.recordNextStalls()
+	if p := d.departure; p != nil && !p.frozen { // the attempt carries the history as it was, so the next one must
+		p.Abandon("the desktop has just stalled")
+	}
+}
+
+// Stalled records a stop that the agent could not see, for every desktop that runs on this node.
+func (a *Agent) Stalled(length time.Duration, cause string) {
+	for _, name := range slices.Sorted(maps.Keys(a.desktops)) {
+		if d := a.desktops[name]; d != nil && d.record.Started && a.Hosting(name).Machine != nil {
+			d.stalled(length, cause)
+		}
+	}
+}
+
+func (a *Agent) recordNextStalls() {
+	for q := &a.stalls; len(q.order) > 0 && q.recording < maxRecording; q.order = q.order[1:] {
+		a.recordStalls(q.order[0])
+	}
+}
+
+// recordStalls proposes one desktop's stalls now, whatever their place in the queue.
+func (a *Agent) recordStalls(name string) {
+	q := &a.stalls
+	for _, s := range q.waiting[name] {
+		a.cfg.Log.Warn("the desktop stalled", "desktop", name, "length", s.Length, "cause", s.Cause)
+		q.recording++
+		a.Propose(s, func(error) {
+			q.recording--
+			a.recordNextStalls()
+		})
+	}
+	delete(q.waiting, name)
+}
