@@ -113,7 +113,9 @@ func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c, err := admit(s.Identity.Trust(), r)
 		if err = cmp.Or(err, s.unrevoked(c)); err == nil && !rights[r.URL.Path].anytime {
-			err = cmp.Or(s.forming(s.self.Site()), s.current())
+			if err = s.forming(s.self.Site()); err == nil {
+				err = s.crowd.admit(r.Context(), s.current)
+			}
 		}
 		if err != nil {
 			_ = refusals.Write(w, r, err)

@@ -62,12 +62,17 @@ func (s *server) commit(ctx context.Context, c ledger.Command) error {
 
 // until calls done now, whenever the name's record changes, and at least every lookEvery, until it reports true or fails.
 func (s *server) until(ctx context.Context, name string, done func() (bool, error)) error {
+	return s.untilEvery(ctx, name, func() time.Duration { return lookEvery }, done)
+}
+
+// untilEvery is until with an interval that may change.
+func (s *server) untilEvery(ctx context.Context, name string, every func() time.Duration, done func() (bool, error)) error {
 	for {
 		changed := s.Site.Watch(name)
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		if err := pause(ctx, lookEvery, changed); err != nil {
+		if err := pause(ctx, every(), changed); err != nil {
 			return err
 		}
 	}

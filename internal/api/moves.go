@@ -105,7 +105,9 @@ func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, strea
 func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Move) error) error {
 	var progress send.Progress
 	pending := time.Now()
-	return s.until(ctx, name, func() (bool, error) {
+	var queued bool
+	defer s.crowd.watch()()
+	return s.untilEvery(ctx, name, func() time.Duration { return s.crowd.lookAgain(queued) }, func() (bool, error) {
 		v, m, err := s.move(ctx, name, id)
 		if err != nil {
 			return false, err
@@ -113,7 +115,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if err := s.checkToken(ctx, name); err != nil {
 			return false, err
 		}
-		id = m.ID
+		id, queued = m.ID, false
 		if m.Outcome == ledger.Pending {
 			pending = time.Now()
 		}
@@ -124,7 +126,9 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if p := s.progress(v); p.MoveID != "" || v.Attempt == nil {
 			progress = p
 		}
-		return m.Outcome != ledger.Pending, tell(v.describeMove(m, progress))
+		described := v.describeMove(m, progress)
+		queued = described.GetState() == apiv1.MoveState_MOVE_STATE_WAITING
+		return m.Outcome != ledger.Pending, tell(described)
 	})
 }
 

@@ -76,12 +76,13 @@ type server struct {
 	Config
 	self       cluster.Node
 	peers      *client.Transport
+	crowd      *crowd
 	recovering sync.Mutex // held by the call that is surveying the site
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), peers: client.NewTransport(cfg.Identity.Trust(), new(net.Dialer).DialContext)}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), new(net.Dialer).DialContext)}
 	defer s.peers.Close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser)))
 	handler = s.monitored(console.Handler(s.guard(tunnel.Handler(handler))))

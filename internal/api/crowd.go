@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A node that has lost its lease turns away this many calls a second at once, so that their clients try another.
+	promptRefusals = 50
+
+	// Any more are first held for this long. Their clients would be back at once, and might keep the node too busy to recover.
+	holdFor = time.Second
+
+	// All of a node's watches of waiting moves look at them about this many times a second, but each at least every slowestLook.
+	waitingLooks = 40
+	slowestLook  = 10 * time.Second
+)
+
+// A crowd bounds what a node spends on clients that are only waiting, however many they are.
+type crowd struct {
+	refusals *rate.Limiter
+	watches  atomic.Int64
+}
+
+func newCrowd() *crowd { return &crowd{refusals: rate.NewLimiter(promptRefusals, promptRefusals)} }
+
+// admit returns the error of fit, which says why the node can serve no call.
+func (c *crowd) admit(ctx context.Context, fit func() error) error {
+	if err := fit(); err == nil || c.refusals.Allow() || pause(ctx, holdFor, nil) != nil {
+		return err
+	}
+	return fit()
+}
+
+// watch counts a watch of a move, until end is called.
+func (c *crowd) watch() (end func()) {
+	c.watches.Add(1)
+	return func() { c.watches.Add(-1) }
+}
+
+// lookAgain returns how soon a watch should look at its move's progress. A cutover and an outcome are in the ledger, which tells it at once.
+func (c *crowd) lookAgain(waiting bool) time.Duration {
+	if !waiting {
+		return lookEvery
+	}
+	return min(max(time.Duration(c.watches.Load())*time.Second/waitingLooks, lookEvery), slowestLook)
+}
