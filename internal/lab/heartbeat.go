@@ -11,6 +11,9 @@ import (
 const (
 	quickMove = time.Second // may be over before the lab hears of any stage
 
+	// While this many desktops have it, a new request is one of a crowd, and has to wait its turn.
+	fewMoves = 16
+
 	// What is left counts before encoding, so both margins are wide.
 	nearBytes = 32 << 20
 	nearTime  = 5 * time.Second
@@ -18,9 +21,16 @@ const (
 
 // tuneHeartbeat gives a desktop the heartbeat that its moves need. The caller holds its lock.
 func (r *run) tuneHeartbeat(d *desktop) {
-	fine := slices.ContainsFunc(d.open, func(m *move) bool { return d.paused != 0 || r.now().Sub(m.due) < quickMove || m.nearPause() })
+	fine := slices.ContainsFunc(d.open, func(m *move) bool {
+		quick := r.now().Sub(m.due) < quickMove && (d.fine || r.fine.Load() < fewMoves)
+		return d.paused != 0 || quick || m.nearPause()
+	})
 	if fine != d.fine {
-		d.fine = fine
+		if d.fine = fine; fine {
+			r.fine.Add(1)
+		} else {
+			r.fine.Add(-1)
+		}
 		_ = r.observer.SetFine(d.ID, fine) // fails only for a desktop that was not expected
 		if d.user != nil {
 			signal(d.user.hurried)
@@ -30,7 +40,7 @@ func (r *run) tuneHeartbeat(d *desktop) {
 
 func (m *move) nearPause() bool {
 	switch s := m.state; s.GetState() {
-	case apiv1.MoveState_MOVE_STATE_WAITING:
+	case apiv1.MoveState_MOVE_STATE_UNSPECIFIED, apiv1.MoveState_MOVE_STATE_WAITING:
 		return false
 	case apiv1.MoveState_MOVE_STATE_COPYING:
 		return float64(s.GetBytesLeft()) <= max(nearBytes, nearTime.Seconds()*float64(s.GetLinkBytesPerSecond()))

@@ -85,6 +85,7 @@ func (r *run) pursue(ctx context.Context, m *move) {
 	d := m.desktop
 	inTime, cancel := context.WithTimeoutCause(ctx, m.deadline.Sub(r.now()), errLate)
 	defer cancel()
+	defer time.AfterFunc(quickMove, func() { d.locked(func() { r.tuneHeartbeat(d) }) }).Stop() // a move that waits may bring no news
 	err := r.request(inTime, m)
 	if err == nil {
 		err = r.follow(inTime, m)

@@ -45,6 +45,7 @@ type run struct {
 	slots  *semaphore.Weighted // bounds the work that is no part of a measurement
 	room   int64               // its size
 	turn   atomic.Uint64       // chooses the node for the next call
+	fine   atomic.Int64        // desktops that have their fine heartbeat
 	cues   chan cue
 	faults faultLog
 	saying sync.Mutex // guards options.Progress
