@@ -35,11 +35,11 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		switch {
 		case err != nil:
 		case trash.For == 0:
-			waiting, err := s.erase(ctx, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
+			waiting, err := s.erase(ctx, q, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
 			return &apiv1.DeleteDesktopResponse{Waiting: waiting}, err
-		case d.Deletion == nil || trash.Renew || d.Attempt != nil:
+		default:
 			trash.Epoch = d.Epoch
-			err = s.change(ctx, d.Name, trash)
+			err = s.change(ctx, q, trash)
 		}
 		if err != nil {
 			return nil, err
@@ -57,11 +57,11 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequest) (*apiv1.RestoreDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.RestoreDesktop, q, func() (*apiv1.RestoreDesktopResponse, error) {
 		was, err := s.latestRecord(ctx, q.GetName())
-		if err == nil && (was.Deletion != nil || was.Attempt != nil) {
-			err = s.change(ctx, was.Name, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
+		if err == nil {
+			err = s.change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
 		}
-		if user := s.Site.Record(q.GetName()).User; err == nil && user != "" {
-			err = s.assign(ctx, q.GetName(), user)
+		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" {
+			err = s.assignUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: now.Name, User: now.User, Seen: revisionOf(now)})
 		}
 		d, err := s.describeAfter(q.GetName(), err)
 		return &apiv1.RestoreDesktopResponse{Desktop: d}, err
@@ -74,13 +74,12 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 		if err != nil {
 			return nil, err
 		}
-		waiting, err := s.erase(ctx, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
+		waiting, err := s.erase(ctx, q, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
 		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
 	})
 }
 
 // latestRecord returns a resident, deleted or not, with every change that has been made to it here.
-// While it has an attempt, another site may have made later ones, so the record cannot show that there is nothing to do.
 func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop, error) {
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
@@ -91,9 +90,9 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 
 // erase applies a command that ends a desktop, and returns the copies that are still left after a while.
 // The site goes on telling a registrar that is cut off, and the name is taken until then.
-func (s *server) erase(ctx context.Context, d *ledger.Desktop, c ledger.Command) (waiting *apiv1.Erasure, _ error) {
+func (s *server) erase(ctx context.Context, q client.Order, d *ledger.Desktop, c ledger.Command) (waiting *apiv1.Erasure, _ error) {
 	name, id := d.Name, d.Spec.ID
-	if err := s.change(ctx, name, c); err != nil {
+	if err := s.change(ctx, q, c); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, eraseWithin)

@@ -74,8 +74,9 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	for _, prospect := range v.Prospects(time.Now()) {
 		d.LikelySites = append(d.LikelySites, string(prospect.Site))
 	}
-	for i := range v.Moves {
-		d.Moves = append(d.Moves, v.describeMove(&v.Moves[i], p))
+	moves := v.LatestMoves()
+	for i := range moves {
+		d.Moves = append(d.Moves, v.describeMove(&moves[i], p))
 	}
 	for _, s := range v.Stalls {
 		d.Stalls = append(d.Stalls, &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted})

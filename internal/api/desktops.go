@@ -19,6 +19,12 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 			return nil, err
 		}
 		v, err := s.view(q.GetName())
+		if v.Desktop != nil && v.Presence == ledger.Resident && !v.hostLive { // any node takes its orders, and this one may lag
+			if err := s.catchUp(ctx); err != nil {
+				return nil, err
+			}
+			v, err = s.view(q.GetName())
+		}
 		if err != nil && (!errors.Is(err, ledger.ErrDeleted) || !q.GetWithDeleted()) {
 			return nil, err
 		}
@@ -31,13 +37,13 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 				d.OverlayBytes = uint64(r.Store().Bytes())
 			}
 		})
-		return &apiv1.GetDesktopResponse{Desktop: d}, nil
+		return &apiv1.GetDesktopResponse{Desktop: d, Revision: revisionOf(v.Desktop)}, nil
 	})
 }
 
 func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest) (*apiv1.StartDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.StartDesktop, q, func() (*apiv1.StartDesktopResponse, error) {
-		if err := s.change(ctx, q.GetName(), ledger.SetPower{Name: q.GetName(), On: true}); err != nil {
+		if err := s.change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true}); err != nil {
 			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())
@@ -67,7 +73,7 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 
 func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (*apiv1.StopDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.StopDesktop, q, func() (*apiv1.StopDesktopResponse, error) {
-		if err := s.change(ctx, q.GetName(), ledger.SetPower{Name: q.GetName()}); err != nil {
+		if err := s.change(ctx, q, ledger.SetPower{Name: q.GetName()}); err != nil {
 			return nil, err
 		}
 		// A host ends the process as it applies the change. Any other node knows of that once the new epoch has begun.

@@ -59,13 +59,13 @@ func (s *server) export(ctx context.Context, name string, out *download) error {
 }
 
 func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) error {
-	name, conn, err := tunnel.Accept(ctx, stream)
+	q, conn, err := tunnel.Accept(ctx, stream)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	return s.route(ctx, name, func() error { return s.attach(ctx, name, conn) }, func(ctx context.Context, p peer) error {
-		host, err := tunnel.Dial(ctx, p, name)
+	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, func(ctx context.Context, p peer) error {
+		host, err := tunnel.Dial(ctx, p, q.GetName(), q.GetSeen())
 		if err != nil {
 			return err
 		}
@@ -73,8 +73,13 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 	})
 }
 
-func (s *server) attach(ctx context.Context, name string, conn net.Conn) error {
-	if _, err := s.hosted(name); err != nil {
+func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.Conn) error {
+	name := q.GetName()
+	v, err := s.hosted(name)
+	if err != nil {
+		return err
+	}
+	if err := errIfAnother(q, v.Desktop); err != nil {
 		return err
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)

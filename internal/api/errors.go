@@ -36,6 +36,8 @@ var codes = []struct {
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
+	{ledger.ErrOvertaken, connect.CodeFailedPrecondition},
+	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
 	{ledger.ErrTooManyTokens, connect.CodeResourceExhausted},
 	{roster.ErrBadToken, connect.CodeUnauthenticated},
 	{roster.ErrInvalid, connect.CodeInvalidArgument},

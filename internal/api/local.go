@@ -87,20 +87,3 @@ func pause(ctx context.Context, d time.Duration, early <-chan struct{}) error {
 	}
 	return context.Cause(ctx)
 }
-
-// change applies a command about a desktop. It spares the log one that an open attempt, or a limit on the user, would make it refuse.
-func (s *server) change(ctx context.Context, name string, c ledger.Command) error {
-	d := s.Site.Record(name)
-	if err := context.Cause(ctx); err != nil { // the name may have changed hands since its caller gave up
-		return err
-	}
-	if d.Attempt != nil {
-		return fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy)
-	}
-	if request, ok := c.(ledger.Request); ok && d.Presence == ledger.Resident {
-		if err := d.Refuses(request, time.Now()); err != nil {
-			return err
-		}
-	}
-	return s.applyTo(ctx, d, c)
-}

@@ -30,11 +30,14 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 	}
 	return atDesktop(ctx, s, peer.RequestMove, q, func() (*apiv1.RequestMoveResponse, error) {
 		record := s.Site.Record(q.GetName())
+		if err := errIfAnother(q, record); err != nil {
+			return nil, err
+		}
 		if m := record.Pending(); callerOf(ctx).isUser() && m != nil && m.ByUser && m.To == site {
 			q.Id = m.ID // or two of a user's clients would keep replacing each other's move
 		}
 		if record.Move(q.GetId()) == nil {
-			if err := s.change(ctx, q.GetName(), ledger.RequestMove{Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id}); err != nil {
+			if err := s.change(ctx, q, ledger.RequestMove{Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id}); err != nil {
 				return nil, err
 			}
 		} else if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
@@ -138,13 +141,16 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 		if err != nil {
 			return nil, err
 		}
+		if err := errIfAnother(q, v.Desktop); err != nil {
+			return nil, err
+		}
 		q.Id = m.ID // a request that comes while this call waits is not cancelled
 		if m.Outcome == ledger.Pending {
 			end := ledger.EndMove{
 				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + callerOf(ctx).Name,
 				Report: s.progress(v).Report(),
 			}
-			if err := s.change(ctx, v.Name, end); err != nil {
+			if err := s.change(ctx, q, end); err != nil {
 				return nil, err
 			}
 		}

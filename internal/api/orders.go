@@ -49,6 +49,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.assign", "to "+cmp.Or(c.User, "nobody"))
 	case ledger.SetPin:
 		return event(either(c.Pinned, "desktop.pin", "desktop.unpin"), c.Reason)
+	case ledger.SetCommute:
+		return event("commute.set", fmt.Sprintf("between %s and %s", c.Commute.Home, c.Commute.Work))
 	case ledger.RequestMove:
 		return ledger.Event{Action: ledger.ActionRequest, Detail: "to " + cmp.Or(string(c.ToNode), string(c.To)), Move: c.ID}
 	case ledger.EndMove:

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -84,10 +85,15 @@ func (s *server) route(ctx context.Context, name string, here func() error, ther
 	}
 }
 
-// atDesktop is route for a unary call.
+// atDesktop is route for a unary call. It binds an order before it passes that on.
 func atDesktop[Request interface{ GetName() string }, Response any](ctx context.Context, s *server,
 	call method[Request, Response], request Request, here func() (Response, error),
 ) (response Response, err error) {
+	if order, ok := any(request).(client.Order); ok {
+		if err := s.bind(ctx, order); err != nil {
+			return response, err
+		}
+	}
 	err = s.route(ctx, request.GetName(), func() (err error) {
 		response, err = here()
 		return err

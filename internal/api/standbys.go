@@ -64,7 +64,7 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
-		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q.GetName(), ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id})
+		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id})
 	})
 }
 
@@ -79,6 +79,6 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	}
 	return atDesktop(ctx, s, peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
 		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work}}
-		return &apiv1.SetCommuteResponse{}, s.change(ctx, q.GetName(), c)
+		return &apiv1.SetCommuteResponse{}, s.change(ctx, q, c)
 	})
 }

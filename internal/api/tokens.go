@@ -60,7 +60,7 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 
 func (s *server) addToken(ctx context.Context, q *apiv1.IssueTokenRequest, id pki.TokenID) (*apiv1.IssueTokenResponse, error) {
 	add := ledger.AddToken{Name: q.GetName(), User: q.GetUser(), ID: id, By: callerOf(ctx).Name}
-	d, err := s.describeAfter(add.Name, s.change(ctx, add.Name, add))
+	d, err := s.describeAfter(add.Name, s.change(ctx, q, add))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -23,17 +24,17 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {
-		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q.GetName(), q.GetUser()))
+		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q))
 		return &apiv1.AssignDesktopResponse{Desktop: d}, err
 	})
 }
 
 // assign gives a desktop to a user, with the live tokens of those of their desktops that can be reached.
 // One that is revoked meanwhile does no harm, since its revocation comes to every site.
-func (s *server) assign(ctx context.Context, name, user string) error {
-	c := ledger.SetUser{Name: name, User: user}
-	if user != "" {
-		desktops, _ := s.listDesktops(ctx, s.sites(), user)
+func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest) error {
+	c := ledger.SetUser{Name: q.GetName(), User: q.GetUser()}
+	if c.User != "" {
+		desktops, _ := s.listDesktops(ctx, s.sites(), c.User)
 		for _, t := range tokensOf(desktops) {
 			id, err := pki.ParseTokenID(t.GetId())
 			if err != nil {
@@ -44,7 +45,15 @@ func (s *server) assign(ctx context.Context, name, user string) error {
 			}
 		}
 	}
-	return s.change(ctx, name, c)
+	return s.change(ctx, q, c)
+}
+
+// assignUnlessOvertaken is assign as the last step of another order, which has done its work even if a later one has chosen another user.
+func (s *server) assignUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest) error {
+	if err := s.assign(ctx, q); !errors.Is(err, ledger.ErrOvertaken) {
+		return err
+	}
+	return nil
 }
 
 func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*apiv1.PinDesktopResponse, error) {
@@ -53,7 +62,7 @@ func (s *server) PinDesktop(ctx context.Context, q *apiv1.PinDesktopRequest) (*a
 	}
 	return atDesktop(ctx, s, peer.PinDesktop, q, func() (*apiv1.PinDesktopResponse, error) {
 		pin := ledger.SetPin{Name: q.GetName(), Pinned: q.GetPinned(), By: callerOf(ctx).Name, Reason: q.GetReason()}
-		d, err := s.describeAfter(q.GetName(), s.change(ctx, q.GetName(), pin))
+		d, err := s.describeAfter(q.GetName(), s.change(ctx, q, pin))
 		return &apiv1.PinDesktopResponse{Desktop: d}, err
 	})
 }

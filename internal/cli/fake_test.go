@@ -130,7 +130,7 @@ func (f *fakeNode) ListDesktops(context.Context, *apiv1.ListDesktopsRequest) (*a
 }
 
 func (f *fakeNode) GetDesktop(_ context.Context, r *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error) {
-	if r.GetName() != f.desktop.GetName() {
+	if r.GetName() != f.desktop.GetName() && !r.GetWithDeleted() { // an order may name any
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such\ndesktop\x1b[2J"))
 	}
 	return &apiv1.GetDesktopResponse{Desktop: f.desktop}, nil

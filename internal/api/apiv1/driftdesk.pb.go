@@ -5643,8 +5643,10 @@ func (x *GetDesktopRequest) GetWithDeleted() bool {
 }
 
 type GetDesktopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// For the seen field of an order. It is opaque, and differs from call to call.
+	Revision      string `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5686,9 +5688,17 @@ func (x *GetDesktopResponse) GetDesktop() *Desktop {
 	return nil
 }
 
+func (x *GetDesktopResponse) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
 type StartDesktopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5726,6 +5736,13 @@ func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
 func (x *StartDesktopRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *StartDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -5777,6 +5794,7 @@ func (x *StartDesktopResponse) GetDesktop() *Desktop {
 type StopDesktopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5814,6 +5832,13 @@ func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
 func (x *StopDesktopRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *StopDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -5868,6 +5893,7 @@ type DeleteDesktopRequest struct {
 	// How long from now it can be restored, also if it is deleted already. Zero erases it at once.
 	// Unset means the keep_deleted of its host, and leaves a deleted desktop as it is.
 	Keep          *durationpb.Duration `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5914,6 +5940,13 @@ func (x *DeleteDesktopRequest) GetKeep() *durationpb.Duration {
 		return x.Keep
 	}
 	return nil
+}
+
+func (x *DeleteDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type DeleteDesktopResponse struct {
@@ -5973,6 +6006,7 @@ func (x *DeleteDesktopResponse) GetWaiting() *Erasure {
 type RestoreDesktopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6010,6 +6044,13 @@ func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
 func (x *RestoreDesktopRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RestoreDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6061,6 +6102,7 @@ func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
 type EraseDesktopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6098,6 +6140,13 @@ func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
 func (x *EraseDesktopRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *EraseDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6257,6 +6306,7 @@ type SetCommuteRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	HomeSite      string                 `protobuf:"bytes,2,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
 	WorkSite      string                 `protobuf:"bytes,3,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6308,6 +6358,13 @@ func (x *SetCommuteRequest) GetHomeSite() string {
 func (x *SetCommuteRequest) GetWorkSite() string {
 	if x != nil {
 		return x.WorkSite
+	}
+	return ""
+}
+
+func (x *SetCommuteRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6509,8 +6566,10 @@ func (x *ExportDiskResponse) GetData() []byte {
 type OpenDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first message.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Only in the first message. Of the revision, only the desktop counts.
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6557,6 +6616,13 @@ func (x *OpenDiskRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *OpenDiskRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type OpenDiskResponse struct {
@@ -6610,6 +6676,7 @@ type RequestMoveRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// A site, or a node as SITE/NAME.
 	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6661,6 +6728,13 @@ func (x *RequestMoveRequest) GetName() string {
 func (x *RequestMoveRequest) GetTo() string {
 	if x != nil {
 		return x.To
+	}
+	return ""
+}
+
+func (x *RequestMoveRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6811,6 +6885,7 @@ type CancelMoveRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty means the latest move.
 	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6855,6 +6930,13 @@ func (x *CancelMoveRequest) GetName() string {
 func (x *CancelMoveRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelMoveRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6907,6 +6989,7 @@ type PrepareMoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6951,6 +7034,13 @@ func (x *PrepareMoveRequest) GetName() string {
 func (x *PrepareMoveRequest) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *PrepareMoveRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -7975,6 +8065,7 @@ type AssignDesktopRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty means nobody.
 	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8019,6 +8110,13 @@ func (x *AssignDesktopRequest) GetName() string {
 func (x *AssignDesktopRequest) GetUser() string {
 	if x != nil {
 		return x.User
+	}
+	return ""
+}
+
+func (x *AssignDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -8073,6 +8171,7 @@ type PinDesktopRequest struct {
 	Pinned bool                   `protobuf:"varint,2,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	// For other operators. At most 200 bytes.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8128,6 +8227,13 @@ func (x *PinDesktopRequest) GetReason() string {
 	return ""
 }
 
+func (x *PinDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type PinDesktopResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
@@ -8177,7 +8283,9 @@ type IssueTokenRequest struct {
 	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	TokenId string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// One desktop. Empty means all the user's.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Only with a name.
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8229,6 +8337,13 @@ func (x *IssueTokenRequest) GetTokenId() string {
 func (x *IssueTokenRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *IssueTokenRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -9690,29 +9805,35 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"E\n" +
+	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +
 	"\x12GetDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\")\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\tR\brevision\"=\n" +
 	"\x13StartDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"G\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
 	"\x14StartDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"(\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"<\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"Y\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\"|\n" +
+	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"|\n" +
 	"\x15DeleteDesktopResponse\x122\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12/\n" +
-	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\"+\n" +
+	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\"?\n" +
 	"\x15RestoreDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"I\n" +
 	"\x16RestoreDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\")\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"G\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
 	"\x14EraseDesktopResponse\x12/\n" +
 	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\"(\n" +
 	"\x12ListDeletedRequest\x12\x12\n" +
@@ -9720,11 +9841,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"a\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"u\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
-	"\twork_site\x18\x03 \x01(\tR\bworkSite\"\x14\n" +
+	"\twork_site\x18\x03 \x01(\tR\bworkSite\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x14\n" +
 	"\x12SetCommuteResponse\"\x82\x02\n" +
 	"\tReadiness\x122\n" +
 	"\x05trips\x18\x01 \x03(\v2\x1c.driftdesk.v1.Readiness.TripR\x05trips\x12+\n" +
@@ -9741,31 +9863,35 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"9\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"M\n" +
 	"\x0fOpenDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"&\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"&\n" +
 	"\x10OpenDiskResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"H\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\\\n" +
 	"\x12RequestMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"=\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"=\n" +
 	"\x13RequestMoveResponse\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"6\n" +
 	"\x10WatchMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\";\n" +
 	"\x11WatchMoveResponse\x12&\n" +
-	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"7\n" +
+	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"K\n" +
 	"\x11CancelMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"<\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"<\n" +
 	"\x12CancelMoveResponse\x12&\n" +
-	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"<\n" +
+	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"P\n" +
 	"\x12PrepareMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\x15\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13PrepareMoveResponse\"{\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
@@ -9840,22 +9966,25 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"\x15\n" +
-	"\x13RecordPauseResponse\">\n" +
+	"\x13RecordPauseResponse\"R\n" +
 	"\x14AssignDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"H\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
 	"\x15AssignDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"W\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"k\n" +
 	"\x11PinDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06pinned\x18\x02 \x01(\bR\x06pinned\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"E\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"V\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"j\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x8a\x01\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x8a\x01\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +

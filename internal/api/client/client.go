@@ -30,6 +30,7 @@ const maxResponse = 512 << 20
 
 // A Client is safe for concurrent use. Its unary calls, and the methods that it adds to the
 // generated ones, are repeated while they fail with UNAVAILABLE, until its patience runs out.
+// It binds each [Order] before it first sends that.
 type Client struct {
 	apiv1.DriftdeskServiceClient
 	route    route
@@ -72,7 +73,7 @@ func newClient(r route, patience time.Duration) *Client {
 	c.DriftdeskServiceClient = apiv1.NewDriftdeskServiceClient(r, "https://driftdesk",
 		connect.WithReadMaxBytes(maxResponse),
 		connect.WithAcceptCompression("gzip", nil, nil), // or a disk's every reply would go through it
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.repeatUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary)),
 	)
 	return c
 }

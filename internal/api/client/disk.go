@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
@@ -20,6 +21,10 @@ import (
 func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) {
 	var opened atomic.Bool
 	deadline := time.Now().Add(c.patience)
+	q := &apiv1.OpenDiskRequest{Name: desktop}
+	if err := Bind(ctx, c, q); err != nil { // or writes could follow the name to another desktop
+		return nil, err
+	}
 	judge := func(err error) error {
 		if errors.Is(err, io.EOF) {
 			err = connect.NewError(connect.CodeUnavailable, errors.New("the node closed the disk's stream"))
@@ -31,7 +36,7 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 	}
 	defer opened.Store(true)
 	return nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		conn, err := tunnel.Dial(ctx, c, desktop)
+		conn, err := tunnel.Dial(ctx, c, desktop, q.GetSeen())
 		if err != nil {
 			return nil, judge(err)
 		}

@@ -16,7 +16,7 @@ import (
 
 // Dial opens a stream to a desktop's disk. As with net.Dialer, the connection outlives ctx.
 // It does not wait for the server, whose refusal is the error of the first Read.
-func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop string) (net.Conn, error) {
+func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop, seen string) (net.Conn, error) {
 	streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	stream, err := api.OpenDisk(streamCtx)
@@ -38,7 +38,7 @@ func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, desktop string)
 		},
 	}
 	// EOF means that the stream has ended, and that Receive has the reason.
-	if err := stream.Send(&apiv1.OpenDiskRequest{Name: desktop}); err != nil && !errors.Is(err, io.EOF) {
+	if err := stream.Send(&apiv1.OpenDiskRequest{Name: desktop, Seen: seen}); err != nil && !errors.Is(err, io.EOF) {
 		c.Close()
 		return nil, err
 	}
@@ -61,18 +61,18 @@ func Handler(next http.Handler) http.Handler {
 	})
 }
 
-// Accept reads which desktop an OpenDisk call is for. The handler must close the connection
+// Accept reads the first message of an OpenDisk call. The handler must close the connection
 // before it returns, as nbd.Serve and Splice do.
-func Accept(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) (desktop string, _ net.Conn, _ error) {
+func Accept(ctx context.Context, stream *connect.BidiStream[apiv1.OpenDiskRequest, apiv1.OpenDiskResponse]) (_ *apiv1.OpenDiskRequest, _ net.Conn, _ error) {
 	interrupt, ok := ctx.Value(interruptKey{}).(func(bool))
 	if !ok {
-		return "", nil, errors.New("tunnel: Accept was called outside Handler")
+		return nil, nil, errors.New("tunnel: Accept was called outside Handler")
 	}
 	first, err := stream.Receive()
 	if err != nil {
-		return "", nil, err
+		return nil, nil, err
 	}
-	return first.GetName(), &conn{
+	return first, &conn{
 		desktop: first.GetName(),
 		unread:  first.GetData(),
 		send:    func(p []byte) error { return stream.Send(&apiv1.OpenDiskResponse{Data: p}) },

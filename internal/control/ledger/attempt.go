@@ -63,7 +63,9 @@ func (c Accept) apply(t *txn) error {
 		if err := cmp.Or(t.Receives(a.To), t.Pause.Err(t.Site)); err != nil {
 			return err
 		}
-		a.Index = t.Index
+		if a.Index = t.Index; t.Version < revisionsSince { // some of the site's nodes would drop them
+			a.History.Marks = nil
+		}
 		d.Highest, d.Attempt = a.Epoch, &a
 		return t.admit(d, a.Replicas)
 	})

@@ -154,6 +154,7 @@ func (c Evacuate) apply(t *txn) error {
 			}
 			step.move.ID, step.move.From, step.move.Requested = c.MoveID, t.Site, t.now
 			d.begin(step.move)
+			_ = t.forgetMoves(d) // a drain's move is not refused for others' requests
 		}
 		return nil
 	})

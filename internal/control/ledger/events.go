@@ -68,34 +68,6 @@ func (h Events) Backward(yield func(Event) bool) {
 	}
 }
 
-// An Order is a command that someone asked for. Its event is recorded in the same entry, unless the command is refused.
-type Order struct {
-	Command
-	Event Event
-
-	// DesktopID is set if the event's subject is a desktop. A node that is cut off offers
-	// an order long after its caller has given up, when another desktop may have the name.
-	DesktopID string
-}
-
-func (o Order) apply(t *txn) error {
-	if name := o.Event.Subject; o.DesktopID != "" && o.DesktopID != t.Desktop(name).Spec.ID {
-		return fmt.Errorf("the order for desktop %s was %w", name, ErrStale)
-	}
-	before := t.Events
-	if o.Event.By.User {
-		t.note(o.Event)
-	} else {
-		t.record(&t.Events.Orders, keptOrders, o.Event)
-	}
-	t.actor = o.Event.By.Name
-	err := o.Command.apply(t)
-	if t.actor = ""; err != nil {
-		t.Events = before
-	}
-	return err
-}
-
 func (t *txn) note(e Event) { t.record(&t.Events.Others, keptOthers, e) }
 
 func (t *txn) record(list *[]Event, kept int, e Event) {

@@ -102,7 +102,7 @@ func TestAnOrderIsForOneDesktopOfItsName(t *testing.T) {
 	f.do(Create{Name: "ann", Spec: specOf("twin")})
 	f.do(Grant{Name: "ann", ID: "twin0", Epoch: 9})
 	next, history := f.Desktop("ann"), f.Events.Last
-	require.ErrorIs(t, stop(first), ErrStale)
+	require.ErrorIs(t, stop(first), ErrOvertaken)
 	require.Same(t, next, f.Desktop("ann"))
 	require.Equal(t, history, f.Events.Last)
 

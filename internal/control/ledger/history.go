@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,7 +16,14 @@ const (
 	keptMoves  = 12
 	keptStalls = 8
 	keptCurves = 4
+
+	// A move that has ended is also kept for endedFor, however many follow it, so that whoever asked for it can learn how it ended.
+	endedFor  = time.Minute
+	mostMoves = 256
 )
+
+// ErrTooManyMoves refuses a request whose outcome could not be kept.
+var ErrTooManyMoves = fmt.Errorf("has been asked to move %d times within a minute", mostMoves)
 
 // History travels from site to site with its desktop.
 type History struct {
@@ -26,6 +34,8 @@ type History struct {
 	Standbys []cluster.Site // that may hold one
 	Commute  Commute        `cbor:",omitzero"`
 	Deletion *Deletion      `cbor:",omitempty"` // replaced, never changed
+
+	Marks map[aspect]mark `cbor:",omitempty"` // replaced, never changed
 
 	Access
 }
@@ -101,6 +111,9 @@ func (h *History) Move(id string) *Move {
 	return nil
 }
 
+// LatestMoves returns the moves that are worth showing, oldest first.
+func (h *History) LatestMoves() []Move { return keepLast(h.Moves, keptMoves) }
+
 func (h History) clone() History {
 	h.Moves, h.Stalls = slices.Clone(h.Moves), slices.Clone(h.Stalls)
 	h.Hints, h.Standbys, h.Tokens = slices.Clone(h.Hints), slices.Clone(h.Standbys), slices.Clone(h.Tokens)
@@ -142,10 +155,44 @@ func (c RequestMove) apply(t *txn) error {
 			return err
 		}
 		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
-		d.begin(Move{ID: c.ID, From: t.Site, To: c.To, ToNode: c.ToNode, By: t.actor, ByUser: !c.Token.IsOperator(), Requested: t.now})
+		d.begin(c.move(t))
 		d.skipIfThere(t.now)
-		return nil
+		return t.forgetMoves(d)
 	})
+}
+
+func (c RequestMove) move(t *txn) Move {
+	return Move{ID: c.ID, From: t.Site, To: c.To, ToNode: c.ToNode, By: t.actor, ByUser: !c.Token.IsOperator(), Requested: t.now}
+}
+
+// A lateMove is a request that a later one has overtaken. It is recorded before that one, as superseded.
+type lateMove RequestMove
+
+func (c lateMove) apply(t *txn) error {
+	if t.Desktop(c.Name).Move(c.ID) != nil {
+		return nil
+	}
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if err := RequestMove(c).charge(d, t.now); err != nil {
+			return err
+		}
+		m := RequestMove(c).move(t)
+		m.By, m.Outcome, m.Reason, m.Ended = "", Superseded, "a later order reached the desktop first", t.now
+		d.Moves = slices.Insert(d.Moves, max(len(d.Moves)-1, 0), m)
+		t.noteEnd(d, &m, t.actor)
+		return t.forgetMoves(d)
+	})
+}
+
+// forgetMoves drops the moves that need not be kept, and fails if too many are left.
+func (t *txn) forgetMoves(d *Desktop) error {
+	for len(d.Moves) > keptMoves && (t.Version < revisionsSince || t.now.Sub(d.Moves[0].Ended).Abs() >= endedFor) {
+		d.Moves = d.Moves[1:]
+	}
+	if len(d.Moves) > mostMoves {
+		return fmt.Errorf("desktop %s %w", d.Name, ErrTooManyMoves)
+	}
+	return nil
 }
 
 // targets refuses a move inside the site to a node that is being drained, or has no room for the disk.
@@ -163,10 +210,10 @@ func (h *History) begin(m Move) {
 		r := &last.Report
 		r.Source, r.Destination, r.FromReplicas, r.ToReplicas = Checksums{}, Checksums{}, nil, nil
 	}
-	if old := len(h.Moves) - keptCurves; old >= 0 {
-		h.Moves[old].Report.Curve = nil
+	h.Moves = append(h.Moves, m)
+	for i := range len(h.Moves) - keptCurves {
+		h.Moves[i].Report.Curve = nil
 	}
-	h.Moves = keepLast(append(h.Moves, m), keptMoves)
 }
 
 // skipIfThere ends the pending move if the desktop is already where it leads.

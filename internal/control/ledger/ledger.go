@@ -52,6 +52,7 @@ type batch struct {
 	Commands [][]byte
 	Orders   map[int]Event  `cbor:",omitempty"` // by the place of their commands
 	Desktops map[int]string `cbor:",omitempty"` // the IDs of those that orders are for, likewise
+	Seen     map[int]*Seen  `cbor:",omitempty"` // of those desktops, likewise
 	Needs    map[int]int    `cbor:",omitempty"` // the versions of novel commands, likewise
 
 	// In batch 0: the entry with which the daemon before joined, this one's release and the version that it speaks, the node's memory, and the sites in its roster.
@@ -135,11 +136,11 @@ func (l *Ledger) Resubmit() {
 		l.alarm.In(l.repeat)
 		l.repeat = min(2*l.repeat, repeatAtMost)
 	case len(l.queue) > 0 && l.Joined() != 0:
-		b := batch{Number: l.number + 1, Orders: map[int]Event{}, Desktops: map[int]string{}, Needs: map[int]int{}}
+		b := batch{Number: l.number + 1, Orders: map[int]Event{}, Desktops: map[int]string{}, Seen: map[int]*Seen{}, Needs: map[int]int{}}
 		for i, p := range l.queue[:min(len(l.queue), maxBatch)] {
 			if o, ok := p.command.(Order); ok {
 				if p.command, b.Orders[i] = o.Command, o.Event; o.DesktopID != "" {
-					b.Desktops[i] = o.DesktopID
+					b.Desktops[i], b.Seen[i] = o.DesktopID, o.Seen
 				}
 			}
 			if c, ok := p.command.(novel); ok {
@@ -197,7 +198,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 				return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
 			}
 			if e, ok := b.Orders[i]; ok {
-				c = Order{c.(Command), e, b.Desktops[i]}
+				c = Order{c.(Command), e, b.Desktops[i], b.Seen[i]}
 			}
 			results = append(results, c.(Command).apply(t))
 		}

@@ -65,7 +65,7 @@ func (t *txn) editInUse(name string, change func(*Desktop) error) error {
 }
 
 // editSeen is editSettled for an order that was given in the epoch, unless that is zero.
-// [Order.DesktopID] keeps a late one from another desktop, and this from one that has been restored or deleted since.
+// The epoch is the one that the proposer saw, which guards a deletion in a ledger that keeps no revisions yet.
 func (t *txn) editSeen(name string, epoch cluster.Epoch, change func(*Desktop) error) error {
 	return t.editSettled(name, func(d *Desktop) error {
 		if epoch != 0 && epoch != d.Epoch {

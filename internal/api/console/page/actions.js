@@ -81,9 +81,21 @@ function forecast(name, to) {
   ])]
 }
 
+/**
+ * Looks at a desktop now, so that a dialog's orders hold only for the desktop as it was when the dialog opened.
+ * @param {string} name
+ */
+function revisionOf(name) {
+  const look = () => call('GetDesktop', { name }).then(answer => answer.revision)
+  let revision = look()
+  revision.catch(() => {}) // the order looks again, and reports the error
+  return () => (revision = revision.catch(look))
+}
+
 /** @param {{name: string, site: string, host?: string}} desktop */
 export function moveDesktop({ name, site, host }) {
   const nonce = crypto.getRandomValues(new Uint32Array(2)).join('-') // so that a repeat after an error starts no second move
+  const seen = revisionOf(name)
   let to = ''
   const option = (/** @type {string} */ value, text = value) => h('option', { value, selected: value === to }, text)
   const elsewhere = () => cluster.sites.filter(k => k.site.name !== site).map(k => option(k.site.name, k.site.name + (health(k) === 'healthy' ? '' : ` (${health(k)})`)))
@@ -97,13 +109,13 @@ export function moveDesktop({ name, site, host }) {
     ],
     actions: [
       ['Move', async () => {
-        const { move } = await call('RequestMove', { id: `${nonce}-${to.replace('/', '-')}`.slice(0, 128), name, to })
+        const { move } = await call('RequestMove', { id: `${nonce}-${to.replace('/', '-')}`.slice(0, 128), name, to, seen: await seen() })
         location.hash = href('desktop', { name, move: move.id })
         return `Asked ${name} to move to ${to}.`
       }],
       ['Only copy ahead', async () => {
         if (!to || to.includes('/')) throw new Error('Choose another site to copy ahead to.')
-        await call('PrepareMove', { name, site: to })
+        await call('PrepareMove', { name, site: to, seen: await seen() })
         return `Idle link time will copy ${name} to ${to}.`
       }],
     ],

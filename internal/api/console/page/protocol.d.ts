@@ -62,7 +62,7 @@ interface Procedures {
     { query: string, site: string, filter?: string, after: string, silentSites: string[] },
     { desktops?: DesktopSummary[], matches?: number, more?: boolean, unreachableSites?: string[] },
   ]
-  GetDesktop: [{ name: string, withDeleted?: boolean }, { desktop: Desktop }]
+  GetDesktop: [{ name: string, withDeleted?: boolean }, { desktop: Desktop, revision?: string }]
   ListStandbys: [{ name: string }, { standbys?: Standby[] }]
   GetImageSkew: [{}, { images?: ImageSkew[], unreachableSites?: string[], unreachableNodes?: string[] }]
   ListEvents: [
@@ -70,8 +70,8 @@ interface Procedures {
     { events?: ClusterEvent[], more?: boolean, unreachableSites?: string[], staleSites?: string[] },
   ]
   ForecastMove: [{ name: string, to: string }, Forecast]
-  RequestMove: [{ id: string, name: string, to: string }, { move: Move }]
-  PrepareMove: [{ name: string, site: string }, {}]
+  RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
+  PrepareMove: [{ name: string, site: string, seen?: string }, {}]
   CancelMove: [{ name: string, id: string }, { move: Move }]
   ListDrains: [{ site: string }, { drains?: Drain[] }]
   StartDrain: [{ target: string }, { drain: Drain }]

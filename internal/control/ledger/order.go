@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+)
+
+// An order can be held up for any length of time: in a network, in a daemon that is paused, or in the queue of a node that
+// has lost its quorum. By then its sender may have given up, and others may have acted. So an order for a desktop says what its
+// sender saw, and the desktop's record keeps the latest order for each of its aspects. An order is refused if another has
+// since changed an aspect that it depends on. Reboots, failovers and drains are no orders, and cancel none.
+
+// revisionsSince is the version from which a ledger keeps revisions.
+const revisionsSince = 2
+
+// ErrOvertaken refuses an order for good, since its desktop is no longer as its sender saw it.
+var ErrOvertaken = errors.New("has changed since the order was given")
+
+// An Order is a command that someone asked for. Its event is recorded in the same entry, unless the command is refused.
+type Order struct {
+	Command
+	Event Event
+
+	// DesktopID and Seen are set if the event's subject is a desktop. Without Seen, the order holds for that desktop in any state.
+	DesktopID string
+	Seen      *Seen
+}
+
+// Seen is what the sender of an order knew of its desktop.
+type Seen struct {
+	Revision uint64
+	At       time.Time `cbor:",omitzero"` // by the clock of the node that answered
+}
+
+// An aspect is a part of a desktop that orders change. The numbers are part of the ledger's format.
+type aspect uint8
+
+const (
+	aspectDeletion aspect = iota + 1
+	aspectPower
+	aspectUser
+	aspectPin
+	aspectCommute
+	aspectMove
+)
+
+// A mark is the latest order that changed an aspect.
+type mark struct {
+	Revision uint64    `cbor:"1,keyasint"` // that it gave the desktop
+	Looked   time.Time `cbor:"2,keyasint"` // its Seen.At
+	Digest   uint64    `cbor:"3,keyasint"`
+	Action   string    `cbor:"4,keyasint"`
+}
+
+// aspects returns the aspect that a command changes, if any, and those that it depends on.
+func aspects(c Command) (changes aspect, dependsOn []aspect) {
+	switch c := c.(type) {
+	case Trash, Undelete, Erase, Delete:
+		return aspectDeletion, []aspect{aspectDeletion, aspectPower, aspectUser, aspectPin, aspectCommute, aspectMove}
+	case SetPower:
+		if c.On {
+			return aspectPower, []aspect{aspectDeletion, aspectPower}
+		}
+		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
+	case SetUser:
+		return aspectUser, []aspect{aspectDeletion, aspectUser}
+	case SetPin:
+		return aspectPin, []aspect{aspectDeletion, aspectUser, aspectPin}
+	case SetCommute:
+		return aspectCommute, []aspect{aspectDeletion, aspectUser, aspectCommute}
+	case RequestMove, EndMove:
+		return aspectMove, []aspect{aspectDeletion, aspectUser, aspectMove}
+	}
+	return 0, []aspect{aspectDeletion, aspectUser}
+}
+
+// Revision counts the orders that have changed the desktop.
+func (h *History) Revision() (revision uint64) {
+	for _, m := range h.Marks {
+		revision = max(revision, m.Revision)
+	}
+	return revision
+}
+
+func (o Order) digest() uint64 {
+	return hashOf(o.Event.Action + "\n" + o.Event.Detail + "\n" + o.Event.Move)
+}
+
+// repeats reports whether the same order has been applied since the sender looked.
+func (o Order) repeats(d *Desktop) bool {
+	changes, _ := aspects(o.Command)
+	return d.Marks[changes].Revision > o.Seen.Revision && d.Marks[changes].Digest == o.digest()
+}
+
+// overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.
+func (o Order) overtaker(d *Desktop) aspect {
+	_, dependsOn := aspects(o.Command)
+	for _, a := range dependsOn {
+		// Requests for moves come unattended and often cross. One whose sender looked first counts as the earlier order.
+		if m := d.Marks[a]; m.Revision > o.Seen.Revision && (a != aspectMove || !m.Looked.Before(o.Seen.At)) {
+			return a
+		}
+	}
+	return 0
+}
+
+// Overtaken returns an error that wraps ErrOvertaken if the order comes too late for the desktop. A repeat does not.
+func (o Order) Overtaken(d *Desktop) error {
+	if o.DesktopID != "" && o.DesktopID != d.Spec.ID {
+		return fmt.Errorf("desktop %s %w: the name now belongs to another desktop", d.Name, ErrOvertaken)
+	}
+	if o.Seen == nil || o.repeats(d) {
+		return nil
+	}
+	if a := o.overtaker(d); a != 0 {
+		return fmt.Errorf("desktop %s %w, by a %s: look at it again before you repeat the order", d.Name, ErrOvertaken, d.Marks[a].Action)
+	}
+	return nil
+}
+
+func (o Order) apply(t *txn) error {
+	d := t.Desktop(o.Event.Subject)
+	if t.Version < revisionsSince || d.Presence != Resident || d.Attempt != nil { // a desktop that may be elsewhere refuses the command itself
+		o.Seen = nil
+	}
+	if err := o.Overtaken(d); err != nil {
+		if request, ok := o.Command.(RequestMove); ok && o.DesktopID == d.Spec.ID && o.overtaker(d) == aspectMove {
+			return t.obey(lateMove(request), o.Event)
+		}
+		return err
+	}
+	if o.Seen != nil && o.repeats(d) {
+		return nil
+	}
+	if err := t.obey(o.Command, o.Event); err != nil {
+		return err
+	}
+	if changes, _ := aspects(o.Command); changes != 0 && o.Seen != nil {
+		t.mark(d.Name, changes, mark{Revision: d.Revision() + 1, Looked: o.Seen.At, Digest: o.digest(), Action: o.Event.Action})
+	}
+	return nil
+}
+
+// obey applies a command, and records its event unless it is refused.
+func (t *txn) obey(c Command, e Event) error {
+	before := t.Events
+	if e.By.User {
+		t.note(e)
+	} else {
+		t.record(&t.Events.Orders, keptOrders, e)
+	}
+	t.actor = e.By.Name
+	err := c.apply(t)
+	if t.actor = ""; err != nil {
+		t.Events = before
+	}
+	return err
+}
+
+// mark notes an order even if it found nothing to do, so that starting a desktop that runs cancels a stop that is still on its way.
+func (t *txn) mark(name string, a aspect, m mark) {
+	_ = t.editSettled(name, func(d *Desktop) error { // refused only for a desktop that the order has ended
+		marks := map[aspect]mark{}
+		maps.Copy(marks, d.Marks)
+		marks[a], d.Marks = m, marks
+		return nil
+	})
+}

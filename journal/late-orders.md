@@ -1,0 +1,43 @@
+# Orders that arrive late
+
+`desktop delete d --keep 0` exited 4 while the path from its node to the host was cut. The operator deleted, restored and started `d` through another node.
+When the path healed, the old call arrived and erased the running desktop. [deletion.md](deletion.md) had given orders an ID and an epoch, but the host filled
+both in as it handled the call. That guarded the last step, from the host into its ledger, and none before. Only the sender knows what it meant.
+
+## What to bind an order to
+
+| Option | Why not, or why |
+|---|---|
+| A deadline in the order | Clocks would decide whether a disk is erased, and the operator's next command can come before any deadline. |
+| The epoch | A failover or a drain takes a new one and should cancel nothing. A pin or an assignment takes none and should. |
+| One counter, compared and set | The simplest. But a user's client asks for moves unattended, so an operator's pin would fail at random, and of 100 requests at once 99 would. Looking again and retrying brings the fault back whenever the sender is still waiting. |
+| A ticket from the ledger for each order, the highest winning | Exact, and doubles the entries that a rush of requests writes. |
+| The latest order for each aspect of a desktop | Built. Six aspects, and a table of what each order depends on. Orders that have nothing to do with each other cross freely. |
+
+The price is one more call before each order, a read that the host answers from memory, and about 50 bytes of record for each aspect that has been changed.
+
+Three details came from walking through cases:
+
+- **A repeat must not be overtaken by itself.** The answer to a stop is lost, and the client sends it again with the old revision. Order IDs would solve that, and every API caller would have to make them.
+  The record keeps a hash of the order's event instead, so the same order twice, from anyone, succeeds and acts once.
+- **An order that changes nothing still counts.** After an unanswered stop, an operator starts the desktop to be sure. It runs already, and without a mark the stop would still land.
+- **Moves cross.** Two requests with the same revision are told apart by the time of their looks, by the host's clock. A wrong clock then costs one move, and only for this aspect is a clock asked.
+  The loser is recorded as superseded and not refused, since callers already handle that.
+
+A ledger keeps revisions only from protocol version 2. The trap there was a desktop that brings its marks into a half-upgraded site: new nodes would keep them and old ones drop them, and after the upgrade the two would
+refuse different orders. `Accept` drops them on every node.
+
+## Siblings
+
+- A repeated `CreateDesktop` assigned its user again, after the desktop had been given to someone else. Its assignment is now bound to revision 0.
+- `disk serve` dials again by name, so after an erasure its writes could go to the name's next desktop.
+- `move cancel` without an ID cancelled whichever move was the latest when it arrived.
+
+## Requests that were accepted and then not found
+
+A record kept 12 moves, so the thirteenth request pushed out one whose caller had yet to watch it. The site's events have the outcome, but only as text, and at a site that the desktop may have left.
+A record now also keeps every move that ended in the last minute, and refuses the 257th, so that no request is taken that could not be answered.
+
+## Left out
+
+A late `CreateDesktop` still creates its desktop if the name is free, which harms none. Orders for sites and images (drains, `site uplink`, `image remove`) are not bound.
