@@ -11,8 +11,19 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 )
 
-// ErrUnfit means that this node cannot continue a guest from the state that another has saved.
-var ErrUnfit = errors.New("the state of the guest's devices does not load")
+var (
+	// ErrUnfit means that this node cannot continue a guest from the state that another has saved.
+	ErrUnfit = errors.New("the state of the guest's devices does not load")
+
+	// ErrNoEmulator means that the program which runs such a guest does not start on this node, so that trying again will not help.
+	ErrNoEmulator = errors.New("the emulator does not start")
+
+	// ErrPoweredOff is the answer of a guest that has shut itself down.
+	ErrPoweredOff = errors.New("the guest has powered off")
+
+	// ErrOldProcess means that the guest's process is of a release that lacks what was asked. A move gives it a new one.
+	ErrOldProcess = errors.New("the guest's process was started by an earlier release")
+)
 
 // Config describes a guest to create.
 type Config struct {
@@ -26,7 +37,7 @@ type Config struct {
 
 // A Driver makes guests of one kind.
 type Driver interface {
-	// Check says why no guest could be made from c, if none could.
+	// Check says why no guest could be made from c, if none could. It may start a process to find out.
 	Check(c Config) error
 
 	// UsesDisk reports whether a guest made from c may read or write its disk.
@@ -73,6 +84,9 @@ type Control interface {
 	// again, but may still read its disk until then.
 	Retire()
 
+	// PoweredOff reports whether the guest has shut itself down. Its process then only waits to be killed.
+	PoweredOff() bool
+
 	// Exited reports whether the process has ended.
 	Exited() bool
 
@@ -96,7 +110,7 @@ type Guest interface {
 	Port() *port.Port
 
 	// Still waits until a paused guest has stopped with no disk request in flight.
-	// It fails if the guest is resumed or ends first.
+	// It fails if the guest is resumed or ends first, or cannot put all its state in its memory. That does the guest no harm.
 	Still(ctx context.Context) error
 
 	// Done is closed when the process has ended.
@@ -119,4 +133,10 @@ type Emulator interface {
 	// Restore takes up the devices' state in the memory of an arriving guest, which may not be written again.
 	// If it succeeds, Resume will. After ErrUnfit, the process has ended.
 	Restore(ctx context.Context) error
+
+	// PressPowerButton asks a running guest to shut down, which it may ignore.
+	PressPowerButton(ctx context.Context) error
+
+	// AwaitPowerOff returns nil once PoweredOff is true, and an error if the guest ends or is closed first.
+	AwaitPowerOff(ctx context.Context) error
 }

@@ -54,6 +54,8 @@ func (d *desktop) syncBoot() {
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
 	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.joined
 	switch {
+	case d.machine != nil && d.machine.PoweredOff():
+		d.machine.Kill()
 	case needsProcess && mayHaveRun:
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
 	case rec.Started || d.creating:

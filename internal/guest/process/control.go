@@ -1,12 +1,15 @@
 package process
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 )
@@ -18,7 +21,8 @@ type Control struct {
 }
 
 // A controlPage is mapped by both sides, so what one daemon has stored is there for the next.
-// All zeros is paused, with no lease and no epoch. Its layout is part of handoverVersion.
+// All zeros is paused, with no lease and no epoch. Its layout is part of handoverVersion, but for fields
+// at its end, which a process of an earlier release leaves as zeros.
 type controlPage struct {
 	// Written by the daemon.
 	until   atomic.Int64  // the lease, as a clock.Time
@@ -30,7 +34,13 @@ type controlPage struct {
 	// disk requests and saved its state. That is already so of command 0.
 	still atomic.Uint32
 
-	requests [requests]struct{ asked, done atomic.Uint32 } // counted by the daemon, and by the guest
+	requests [maxRequests]struct{ asked, done atomic.Uint32 } // counted by the daemon, and by the guest
+
+	// Written by the guest.
+	knows   atomic.Uint32 // how many kinds of request
+	off     atomic.Uint32 // non-zero for good
+	unsaved atomic.Uint32 // the last pause command for which it has stopped, but could not save its state
+	why     [512]byte     // that was, padded with zeros; written before unsaved
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.
@@ -40,8 +50,14 @@ type Request int
 const (
 	Checkpoint Request = iota
 	Restore
+	PressPowerButton
 	requests
+
+	maxRequests = 8
 )
+
+// takes reports whether the guest's release has the request.
+func (c Control) takes(e Request) bool { return e <= Restore || uint32(e) < c.knows.Load() }
 
 func newControl(m *memory.Mapping, b bell) Control {
 	return Control{(*controlPage)(unsafe.Pointer(&m.Bytes[0])), b}
@@ -92,11 +108,40 @@ func (p Permit) Leased() bool { return !p.Retired && p.Epoch != 0 && p.Now < p.U
 func (p Permit) MayRun() bool { return !p.Paused() && p.Leased() }
 
 // OwesStill reports whether p is a pause that the guest has yet to answer.
-func (c Control) OwesStill(p Permit) bool { return p.Paused() && c.still.Load() != p.command }
+func (c Control) OwesStill(p Permit) bool {
+	return p.Paused() && c.still.Load() != p.command && c.unsaved.Load() != p.command
+}
 
 // Still answers the pause that p is.
 func (c Control) Still(p Permit) {
 	c.still.Store(p.command)
+	c.bell.ring()
+}
+
+// Unsaved answers the pause that p is, for a guest that has stopped but whose memory lacks some of its state.
+func (c Control) Unsaved(p Permit, why error) {
+	clear(c.why[copy(c.why[:], why.Error()):])
+	c.unsaved.Store(p.command)
+	c.bell.ring()
+}
+
+// answer reports whether the guest has answered a pause, and why it is not still if it has said so.
+func (c Control) answer(command uint32) (bool, error) {
+	if c.still.Load() == command {
+		return true, nil
+	}
+	if c.unsaved.Load() == command {
+		return true, fmt.Errorf("%w: %s", ErrUnsaved, bytes.TrimRight(c.why[:], "\x00"))
+	}
+	if c.off.Load() != 0 {
+		return true, guest.ErrPoweredOff
+	}
+	return false, nil
+}
+
+// PowerOff says that the guest has shut itself down, and will never run again.
+func (c Control) PowerOff() {
+	c.off.Store(1)
 	c.bell.ring()
 }
 

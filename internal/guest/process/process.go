@@ -25,6 +25,7 @@ import (
 var (
 	ErrNotPaused = errors.New("the guest is not paused")
 	ErrExited    = errors.New("the guest's process has ended")
+	ErrUnsaved   = errors.New("the state of the guest's devices could not be saved")
 )
 
 // A Guest is a guest.Guest that takes requests, if it is of a kind that does.
@@ -33,6 +34,9 @@ type Guest interface {
 
 	// Ask waits until the guest has done a request.
 	Ask(ctx context.Context, e Request) error
+
+	// AwaitPowerOff is guest.Emulator's.
+	AwaitPowerOff(ctx context.Context) error
 }
 
 type closingTracker interface {
@@ -202,7 +206,7 @@ func (p *process) Still(ctx context.Context) error {
 		if !paused(command) || c.command.Load() != command {
 			return false, ErrNotPaused
 		}
-		return c.still.Load() == command, nil
+		return c.answer(command)
 	})
 }
 
@@ -212,7 +216,24 @@ func (p *process) Ask(ctx context.Context, e Request) error {
 		asked = c.requests[e].asked.Add(1)
 		c.bell.ring()
 	})
-	return p.await(ctx, func(c Control) (bool, error) { return c.requests[e].done.Load() >= asked, nil })
+	return p.await(ctx, func(c Control) (bool, error) {
+		switch {
+		case !c.takes(e):
+			return false, guest.ErrOldProcess
+		case c.off.Load() != 0:
+			return false, guest.ErrPoweredOff
+		}
+		return c.requests[e].done.Load() >= asked, nil
+	})
+}
+
+func (p *process) PoweredOff() (off bool) {
+	p.steer(func(c Control) { off = c.off.Load() != 0 })
+	return off
+}
+
+func (p *process) AwaitPowerOff(ctx context.Context) error {
+	return p.await(ctx, func(c Control) (bool, error) { return c.off.Load() != 0, nil })
 }
 
 // await asks done whenever the guest may have answered.

@@ -98,6 +98,7 @@ func (s *Shell) open() error {
 	}
 	rings, err := s.connect()
 	s.Control = newControl(controls, bell{rings})
+	s.Control.knows.Store(uint32(requests))
 	return err
 }
 

@@ -8,25 +8,36 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
-const streamBuffer = 256 << 10
+const (
+	streamBuffer = 256 << 10
+
+	// plainHead is how much of a skeleton stays as it is when the whole does not fit.
+	plainHead = 128 << 10
+)
 
 // devices holds what QEMU writes when it migrates all but the RAM: its devices' registers, and the pages of its ROMs
 // and video memory. In that stream, a page that turns to zeros shifts all that follow. So here each page has a slot
 // of its own, and one that has not changed since the last save costs a transfer nothing.
+//
+// The skeleton is the rest of the stream. It takes about 100 KiB, and 48 KiB more, nearly all zeros, for each disk request
+// that was put off. It is compressed only if it would not fit, since the release before this one reads no other form.
 type devices struct {
-	length uint64 // of the skeleton
-	_      [page.Size - 8]byte
+	length uint64 // of the skeleton's plain part
+	packed uint64 // the length of the zstd frame that follows that part, and holds the rest
+	_      [page.Size - 16]byte
 
-	skeleton [mib]byte // the stream, less the pages in slots
+	skeleton [mib]byte
 	slots    [(videoMemory + mib) / page.Size][page.Size]byte
 }
 
-// store takes in a stream.
+// store takes in a stream. After an error, what d holds is of no use.
 func (d *devices) store(stream io.Reader) error {
-	var skeleton bytes.Buffer
+	skeleton := packer{room: len(d.skeleton)}
 	var content [page.Size]byte
 	in := bufio.NewReaderSize(stream, streamBuffer)
 	err := sift(in, &skeleton, len(d.slots), func(slot int) error {
@@ -36,25 +47,63 @@ func (d *devices) store(stream io.Reader) error {
 		}
 		return err
 	})
-	if err != nil {
+	if err = errors.Join(err, skeleton.close()); err != nil {
 		return err
 	}
-	if skeleton.Len() > len(d.skeleton) {
-		return fmt.Errorf("it takes %d bytes besides video memory, and there is room for %d", skeleton.Len(), len(d.skeleton))
+	if size := len(skeleton.plain) + skeleton.packed.Len(); size > len(d.skeleton) {
+		return fmt.Errorf("it takes %d bytes besides video memory, and there is room for %d", size, len(d.skeleton))
 	}
-	d.length = uint64(copy(d.skeleton[:], skeleton.Bytes()))
+	d.length = uint64(copy(d.skeleton[:], skeleton.plain))
+	d.packed = uint64(copy(d.skeleton[d.length:], skeleton.packed.Bytes()))
 	return nil
 }
 
 // replay writes the stream that was stored.
 func (d *devices) replay(stream io.Writer) error {
+	plain := d.skeleton[:min(d.length, uint64(len(d.skeleton)))]
+	packed := d.skeleton[len(plain):]
+	packed = packed[:min(d.packed, uint64(len(packed)))]
+	rest, err := zstd.NewReader(bytes.NewReader(packed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(mib))
+	if err != nil {
+		return err
+	}
+	defer rest.Close()
 	out := bufio.NewWriterSize(stream, streamBuffer)
-	skeleton := d.skeleton[:min(d.length, uint64(len(d.skeleton)))]
-	err := sift(bufio.NewReader(bytes.NewReader(skeleton)), out, len(d.slots), func(slot int) error {
+	err = sift(bufio.NewReader(io.MultiReader(bytes.NewReader(plain), rest)), out, len(d.slots), func(slot int) error {
 		_, err := out.Write(d.slots[slot][:])
 		return err
 	})
 	return errors.Join(err, out.Flush())
+}
+
+// A packer keeps what is written to it as it is. Once that outgrows its room, it compresses all but the plainHead.
+type packer struct {
+	room    int
+	plain   []byte
+	packed  bytes.Buffer
+	encoder *zstd.Encoder // into packed
+}
+
+func (p *packer) Write(b []byte) (_ int, err error) {
+	if p.encoder != nil {
+		return p.encoder.Write(b)
+	}
+	if p.plain = append(p.plain, b...); len(p.plain) <= p.room {
+		return len(b), nil
+	}
+	p.encoder, err = zstd.NewWriter(&p.packed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(mib))
+	if err == nil {
+		_, err = p.encoder.Write(p.plain[plainHead:])
+		p.plain = p.plain[:plainHead]
+	}
+	return len(b), err
+}
+
+func (p *packer) close() error {
+	if p.encoder == nil {
+		return nil
+	}
+	return p.encoder.Close()
 }
 
 // The stream's pages are in the parts of its "ram" section, with numbers in big-endian order:

@@ -3,6 +3,8 @@ package qemu
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"unsafe"
@@ -39,7 +41,7 @@ func streamOf(pages ...byte) []byte {
 func (d *devices) requireRoundTrip(t *testing.T, stream []byte) {
 	var replayed bytes.Buffer
 	require.NoError(t, d.replay(&replayed))
-	require.Equal(t, string(stream), replayed.String())
+	require.True(t, bytes.Equal(stream, replayed.Bytes()), "another stream was replayed")
 }
 
 func TestAPageKeepsItsSlotWhenOthersTurnToZeros(t *testing.T) {
@@ -54,7 +56,28 @@ func TestAPageKeepsItsSlotWhenOthersTurnToZeros(t *testing.T) {
 }
 
 func TestAStateThatDoesNotFitIsAnError(t *testing.T) {
-	require.ErrorContains(t, new(devices).store(bytes.NewReader(make([]byte, mib+1))), "there is room for")
+	noise := io.LimitReader(rand.NewChaCha8([32]byte{}), mib+1)
+	require.ErrorContains(t, new(devices).store(noise), "there is room for")
+}
+
+func TestFullQueuesOfDiskRequestsFit(t *testing.T) {
+	const queues, depth, segments, elementSize = 2, 256, 254, 49164
+	random := rand.New(rand.NewPCG(1, 1))
+	d, stream := new(devices), streamOf(1, 0, 2)
+	for range queues * depth {
+		element := make([]byte, elementSize)
+		for i := range segments { // each a page anywhere in 8 GiB
+			binary.LittleEndian.PutUint64(element[8*i:], random.Uint64N(2<<20)*page.Size)
+			binary.LittleEndian.PutUint64(element[16<<10+16*i:], page.Size)
+		}
+		stream = append(stream, element...)
+	}
+	require.NoError(t, d.store(bytes.NewReader(stream)))
+	d.requireRoundTrip(t, stream)
+
+	require.NoError(t, d.store(bytes.NewReader(stream[:mib])))
+	require.Zero(t, d.packed, "the release before reads only a plain skeleton")
+	d.requireRoundTrip(t, stream[:mib])
 }
 
 func TestTheReservesPartsStartOnPages(t *testing.T) {

@@ -21,8 +21,10 @@ import (
 const Command = "qemu"
 
 const (
-	mib       = 1 << 20
-	minMemory = 64*mib + Reserve
+	mib = 1 << 20
+
+	// MinMemory is the least that a guest can have.
+	MinMemory = 64*mib + Reserve
 
 	// DefaultCPUs is how many processors a guest has unless its Args say otherwise.
 	DefaultCPUs = 2
@@ -56,15 +58,25 @@ type Options struct {
 }
 
 // A Driver makes virtual machines, which are guest.Emulators. It implements guest.Driver.
-type Driver struct{ options Options }
+type Driver struct {
+	options Options
+	trials  trials
+}
 
 // NewDriver returns a driver. It touches nothing until it is used.
-func NewDriver(o Options) *Driver { return &Driver{o} }
+func NewDriver(o Options) *Driver { return &Driver{options: o} }
 
 // Check implements guest.Driver.
 func (d *Driver) Check(c guest.Config) error {
-	if c.MemoryBytes < minMemory || c.MemoryBytes%mib != 0 {
-		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", minMemory/mib)
+	if err := d.validate(c); err != nil {
+		return err
+	}
+	return d.try(c)
+}
+
+func (d *Driver) validate(c guest.Config) error {
+	if c.MemoryBytes < MinMemory || c.MemoryBytes%mib != 0 {
+		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", MinMemory/mib)
 	}
 	if err := process.Check(c, d.options.Tracker); err != nil {
 		return err
@@ -83,19 +95,36 @@ func (*Driver) UsesDisk(guest.Config) bool { return true }
 
 // Create implements guest.Driver. It does not wait for the disk.
 func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error) {
-	if err := d.Check(c); err != nil {
+	if err := d.validate(c); err != nil {
 		return nil, err
 	}
-	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
-		s := spec{d.options, c}
-		s.Dir = dir
-		return process.Start(ctx, dir, Command, s, d.options.Log)
-	})
+	g, err := d.start(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	process.WarnOfFallback(g, d.options.Tracker, d.options.Log)
 	return machine{g}, nil
+}
+
+func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, error) {
+	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
+		s := spec{d.options, c}
+		s.Dir = dir
+		return process.Start(ctx, dir, Command, s, d.options.Log)
+	})
+	err = retype(err, guest.ErrNoEmulator)
+	d.trials.note(c, err)
+	return g, err
+}
+
+// retype makes an error that has come as a supervisor's last words match the one that it quotes.
+func retype(err, quoted error) error {
+	if err != nil {
+		if _, why, found := strings.Cut(err.Error(), quoted.Error()); found {
+			return fmt.Errorf("%w%s", quoted, why)
+		}
+	}
+	return err
 }
 
 // Adopt implements guest.Driver.
@@ -109,12 +138,9 @@ type machine struct{ process.Guest }
 func (m machine) Checkpoint(ctx context.Context) error { return m.Ask(ctx, process.Checkpoint) }
 
 func (m machine) Restore(ctx context.Context) error {
-	err := m.Ask(ctx, process.Restore)
-	if err != nil {
-		// The supervisor's error has come as its last words.
-		if _, why, unfit := strings.Cut(err.Error(), guest.ErrUnfit.Error()); unfit {
-			return fmt.Errorf("%w%s", guest.ErrUnfit, why)
-		}
-	}
-	return err
+	return retype(m.Ask(ctx, process.Restore), guest.ErrUnfit)
+}
+
+func (m machine) PressPowerButton(ctx context.Context) error {
+	return m.Ask(ctx, process.PressPowerButton)
 }

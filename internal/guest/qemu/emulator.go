@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
@@ -25,6 +27,9 @@ const (
 
 	// endTimeout is how long a QEMU that has failed has to end, and so to say why.
 	endTimeout = time.Second
+
+	// connectTimeout is how long QEMU has to begin a save. One that fails sooner never does.
+	connectTimeout = 5 * time.Second
 
 	maxComplaint = 2048
 )
@@ -82,7 +87,7 @@ func startEmulator(s spec, ram, disk *os.File, c *console, started func(pid int)
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close()); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, err)
 	}
 	_ = monitor.SetDeadline(time.Now().Add(startTimeout))
 	if err = e.configure(monitor, s.Config.Arriving); err == nil {
@@ -94,7 +99,7 @@ func startEmulator(s spec, ram, disk *os.File, c *console, started func(pid int)
 		e.outgoing.Close()
 	}()
 	if err != nil {
-		return nil, fmt.Errorf("start QEMU: %w", e.explain(err))
+		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, e.explain(err))
 	}
 	return e, nil
 }
@@ -126,13 +131,19 @@ func (e *emulator) explain(err error) error {
 
 // outcome says why QEMU has ended.
 func (e *emulator) outcome() error {
-	if e.exit == nil {
-		return errPoweredOff
+	said := bytes.TrimSpace(e.complaint)
+	switch {
+	case e.exit != nil:
+		return fmt.Errorf("QEMU ended with %w: %s", e.exit, said)
+	case bytes.Contains(said, []byte("terminating on signal")): // as when its node is shut down, which is no choice of the guest's
+		return fmt.Errorf("QEMU was told to end: %s", said)
 	}
-	return fmt.Errorf("QEMU ended with %w: %s", e.exit, bytes.TrimSpace(e.complaint))
+	return errPoweredOff
 }
 
 var errPoweredOff = errors.New("the virtual machine has powered off")
+
+func (e *emulator) pressPowerButton() error { return e.monitor.Execute("system_powerdown", nil, nil) }
 
 func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
 
@@ -145,15 +156,15 @@ func (e *emulator) save(d *devices) error {
 	if err := e.monitor.Execute("migrate", qmp.Args{"uri": "unix:" + outgoingSocket}, nil); err != nil {
 		return err
 	}
+	_ = e.outgoing.SetDeadline(time.Now().Add(connectTimeout)) // Accept meets any error
 	stream, err := e.outgoing.Accept()
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if err := d.store(stream); err != nil {
-		return fmt.Errorf("save the state of the devices: %w", err)
-	}
-	return e.migrated()
+	err = d.store(stream)
+	_, _ = io.Copy(io.Discard, stream)
+	return errors.Join(err, e.migrated())
 }
 
 // load is for an arriving machine, once.

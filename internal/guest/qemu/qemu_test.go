@@ -148,8 +148,15 @@ func (v vm) memory() []byte {
 	return content
 }
 
-// checking returns a guest that has booted, moved with a command on its way to the console, and runs its self-check.
+// checking returns a guest that runs its self-check.
 func (r *rig) checking() vm {
+	v := r.running("selfcheck")
+	v.says("checked", 1)
+	return v
+}
+
+// running returns a guest that has booted, and has moved with a command on its way to the console.
+func (r *rig) running(command string) vm {
 	first := r.create(false)
 	first.run()
 	first.says("small# ", 1)
@@ -159,10 +166,9 @@ func (r *rig) checking() vm {
 	first.pause()
 	first.copyTo(second)
 	require.True(r, bytes.Equal(first.memory(), second.memory()), "the tracker missed a write")
-	second.console.waiting = uint64(copy(second.console.untaken[:], "selfcheck\n"))
+	second.console.waiting = uint64(copy(second.console.untaken[:], command+"\n"))
 	require.NoError(r, second.Restore(r.Context()))
 	second.run()
-	second.says("checked", 1)
 	return second
 }
 
@@ -223,11 +229,13 @@ func TestCreateSaysWhyItFails(t *testing.T) {
 		"this node has no QEMU":       func(o *Options, _ *guest.Config) { o.Program = filepath.Join(o.Dir, "qemu") },
 		"invalid accelerator nothing": func(o *Options, _ *guest.Config) { o.Accelerator = "nothing" },
 	} {
-		o, c := good, guest.Config{ID: "g", MemoryBytes: minMemory, DiskBytes: mib}
+		o, c := good, guest.Config{ID: "g", MemoryBytes: MinMemory, DiskBytes: mib}
 		spoil(&o, &c)
+		require.ErrorContains(t, NewDriver(o).Check(c), want)
 		_, err := NewDriver(o).Create(t.Context(), c)
 		require.ErrorContains(t, err, want)
 	}
+	require.NoError(t, NewDriver(good).Check(guest.Config{MemoryBytes: MinMemory}))
 	left, err := os.ReadDir(good.Dir)
 	require.NoError(t, err)
 	require.Empty(t, left)

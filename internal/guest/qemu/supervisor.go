@@ -32,9 +32,10 @@ type supervisor struct {
 
 	awaited bool // QEMU is waiting for its devices
 	running bool
+	unsaved error // why the reserve lacks the devices of a machine that has been halted
 }
 
-// Main is the supervisor's process. It returns when the desktop has been retired or has powered off, or cannot go on.
+// Main is the supervisor's process. It returns when the desktop has been retired, or cannot go on.
 func Main() error {
 	var s spec
 	listener, err := process.Inherit(Command, &s)
@@ -56,7 +57,7 @@ func Main() error {
 		return err
 	}
 	go v.fence.hold(ctx, v.qemu.cmd.Process)
-	go v.control.Watch(ctx, func() { v.fence.changed.nudge(); v.wake.nudge() })
+	go v.control.Watch(context.Background(), func() { v.fence.changed.nudge(); v.wake.nudge() })
 	go v.users.inbox.Fill(shell.Port, v.wake.nudge)
 	go func() { fail(shell.HandOver(listener)) }()
 	go func() {
@@ -64,7 +65,9 @@ func Main() error {
 		fail(v.qemu.outcome())
 	}()
 	if err = v.loop(ctx); errors.Is(err, errPoweredOff) {
-		return nil
+		// It waits to be killed, so that a daemon which is away just now does not take it for a guest that has crashed.
+		v.control.PowerOff()
+		select {}
 	}
 	return err
 }
@@ -123,11 +126,15 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 		if err := v.halt(); err != nil {
 			return 0, err
 		}
-		v.control.Still(p)
+		if v.unsaved != nil {
+			v.control.Unsaved(p, v.unsaved)
+		} else {
+			v.control.Still(p)
+		}
 	case p.MayRun() && !v.running:
 		return 0, v.run(p)
 	case p.MayRun():
-		return v.users.serve(p.Now), nil
+		return v.users.serve(p.Now), v.control.Attend(process.PressPowerButton, v.qemu.pressPowerButton)
 	}
 	return time.Hour, nil
 }
@@ -146,7 +153,7 @@ func (v *supervisor) run(p process.Permit) error {
 	return v.qemu.resume()
 }
 
-// halt leaves all the guest's state in its memory and on its disk.
+// halt leaves all the guest's state in its memory and on its disk, or else notes why not. A machine that was not saved can still run on.
 func (v *supervisor) halt() error {
 	if !v.running {
 		return nil
@@ -160,7 +167,8 @@ func (v *supervisor) halt() error {
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()
-	return v.qemu.save(&v.reserve.devices)
+	v.unsaved = v.qemu.save(&v.reserve.devices)
+	return nil
 }
 
 func (v *supervisor) restore(ctx context.Context) error {

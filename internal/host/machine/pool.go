@@ -26,7 +26,7 @@ type Pool struct {
 	machines map[string]*Machine // by guest ID
 }
 
-// NewPool returns an empty pool. It calls exited, from any goroutine, when a desktop's process has ended.
+// NewPool returns an empty pool. It calls exited, from any goroutine, when a desktop's process has ended or has powered off.
 // It calls carry with each guest in a goroutine of its own, which must end once the guest is closed.
 func NewPool(drivers map[string]guest.Driver, log *slog.Logger, exited func(desktop string), carry func(guest.Guest)) *Pool {
 	return &Pool{drivers: drivers, log: log, exited: exited, carry: carry, closing: make(chan struct{}), machines: map[string]*Machine{}}
@@ -102,6 +102,13 @@ func (p *Pool) add(g guest.Guest) *Machine {
 	defer p.mu.Unlock()
 	p.machines[c.ID] = m
 	p.watchers.Go(func() { p.carry(g) })
+	if e, ok := g.(guest.Emulator); ok {
+		p.watchers.Go(func() {
+			if e.AwaitPowerOff(context.Background()) == nil {
+				p.exited(c.Desktop)
+			}
+		})
+	}
 	p.watchers.Go(func() {
 		select {
 		case <-g.Done():

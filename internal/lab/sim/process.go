@@ -64,6 +64,7 @@ func (p *process) SetEpoch(e cluster.Epoch) { p.epoch = e }
 func (p *process) LeaseEnd() clock.Time     { return p.lease }
 func (p *process) Paused() bool             { return !p.resumed }
 func (p *process) Exited() bool             { return p.exited }
+func (p *process) PoweredOff() bool         { return false }
 func (p *process) Lease(until clock.Time)   { p.change(func() { p.lease = until }) }
 func (p *process) Pause()                   { p.change(func() { p.resumed = false }) }
 func (p *process) Resume()                  { p.change(func() { p.resumed = true }) }

@@ -1,9 +1,27 @@
 package receive
 
 import (
+	"errors"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
+
+// runnable refuses a desktop whose process would not start here.
+func (in *intake) runnable() error {
+	if in.hello.Stopped {
+		return nil
+	}
+	if err := in.Machines.Check(in.name, in.hello.Spec); err != nil {
+		return in.cannotRun(err)
+	}
+	return nil
+}
+
+func (in *intake) cannotRun(why error) error {
+	return protocol.Refuse("%s cannot run the desktop: %v", in.Self, why)
+}
 
 func (in *intake) load() {
 	if in.loader != nil || in.hello.Stopped {
@@ -19,7 +37,9 @@ func (in *intake) load() {
 
 // finishLoad runs between steps, so the standby is still.
 func (in *intake) finishLoad() error {
-	if err := in.loader.Finish(in.standby); err != nil {
+	if err := in.loader.Finish(in.standby); errors.Is(err, guest.ErrNoEmulator) {
+		return in.cannotRun(err)
+	} else if err != nil {
 		return err
 	}
 	return in.write(protocol.Loaded{})

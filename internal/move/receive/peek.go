@@ -42,6 +42,9 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	case err != nil || keeper != in.Self:
 		return protocol.Redirect{Node: keeper}, err
 	}
+	if err := in.runnable(); err != nil {
+		return nil, err
+	}
 	answer.Lacks = slices.DeleteFunc(answer.Lacks, in.Depot.Has)
 	if keeps {
 		img, err := in.Depot.Readable(ctx, h.Spec.Layers)
