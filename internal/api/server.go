@@ -22,9 +22,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -60,6 +62,9 @@ type Config struct {
 
 	// Lags returns how far behind the standbys are of a desktop that this node hosts.
 	Lags func(desktop string) map[cluster.Site]send.Lag
+
+	// Holding returns what this node holds of a standby that it keeps, and why it could not run the desktop, if it could not.
+	Holding func(*ledger.Desktop) (protocol.Holding, error)
 
 	// Load returns what the uplink carries, if this node schedules it.
 	Load func() (out, in uplink.Load, ok bool)

@@ -1,56 +1,123 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
-// ListStandbys has the desktop's host say how far behind each copy is, and each site whether it still holds one.
+// ListStandbys has the desktop's host say how far behind each copy is. Each keeper is asked what it holds,
+// and the host's figure is given only if it is about that.
 func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest) (*apiv1.ListStandbysResponse, error) {
 	if q.GetThisSite() {
-		answer := new(apiv1.ListStandbysResponse)
-		return answer, s.read(func(state *ledger.State) {
-			if d := state.Desktop(q.GetName()); d.Presence == ledger.Away && d.Host.Node != "" {
-				answer.Standbys = []*apiv1.Standby{{Site: string(state.Site), Keeper: string(d.Host.Node)}}
-			}
-		})
+		return s.standbyHere(ctx, q)
 	}
 	return atDesktop(ctx, s, peer.ListStandbys, q, func() (*apiv1.ListStandbysResponse, error) {
 		v, err := s.view(q.GetName())
 		if err != nil {
 			return nil, err
 		}
-		lags := s.Lags(v.Name)
-		delete(lags, v.Site)
-		sites := slices.AppendSeq(standbySites(v.Desktop), maps.Keys(lags))
-		slices.Sort(sites)
-		sites = slices.Compact(sites)
-		answer := new(apiv1.ListStandbysResponse)
+		var paused, pinned error
+		if err := s.read(func(state *ledger.State) { paused = state.Pause.Err(state.Site) }); err != nil {
+			return nil, err
+		}
+		if v.Pin != nil {
+			pinned = fmt.Errorf("it %w", ledger.ErrPinned)
+		}
+		sought := soughtSites(v.Desktop)
+		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop), sought))))
+		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
 			return atSite(ctx, s, site, hedgeAfter, peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
 		}) {
-			lag, refreshed := lags[sites[i]]
-			standby := &apiv1.Standby{Site: string(sites[i]), Refreshed: refreshed}
-			if r.err != nil {
-				standby.Error = client.Message(r.err)
-			} else if held := r.value.GetStandbys(); len(held) > 0 {
-				standby.Keeper = held[0].GetKeeper()
-			}
-			if !lag.At.IsZero() {
-				standby.BytesBehind, standby.Compared = uint64(lag.Bytes), timestamppb.New(lag.At)
+			site := sites[i]
+			standby := describeStandby(site, r, s.Lags(v.Name)[site], before[site]) // a refresh may have ended during the call
+			ahead := s.Uplink().CopyAhead && !r.value.GetNoCopyAhead()
+			standby.Refreshed = slices.Contains(sought, site) && (ahead || v.Pending() != nil) && paused == nil && standby.GetObstacle() == ""
+			if err := cmp.Or(paused, pinned); err != nil {
+				standby.Obstacle = err.Error()
 			}
 			answer.Standbys = append(answer.Standbys, standby)
 		}
 		return answer, nil
 	})
+}
+
+// describeStandby joins a site's answer to the first of the host's lags that its keeper confirms.
+func describeStandby(site cluster.Site, r result[*apiv1.ListStandbysResponse], lags ...send.Lag) *apiv1.Standby {
+	standby := &apiv1.Standby{Site: string(site), Obstacle: r.value.GetObstacle()}
+	if r.err != nil {
+		standby.Error = client.Message(r.err)
+	}
+	if held := r.value.GetStandbys(); len(held) > 0 {
+		standby.Keeper = held[0].GetKeeper()
+		if i := slices.IndexFunc(lags, func(lag send.Lag) bool { return confirms(r.value.GetContent(), lag) }); i >= 0 {
+			standby.BytesBehind, standby.Compared = uint64(lags[i].Bytes), timestamppb.New(lags[i].At)
+		}
+	}
+	return standby
+}
+
+// confirms reports whether a keeper holds what a lag was measured against. A stopped desktop's lag has no root for the memory.
+// A keeper of the release before says nothing of its content, and has only the host's own checks to vouch for it.
+func confirms(held *apiv1.StandbyContent, lag send.Lag) bool {
+	disk, memory := lag.Roots[protocol.Disk], lag.Roots[protocol.Memory]
+	same := bytes.Equal(held.GetDiskRoot(), disk[:]) && (memory == page.Absent || bytes.Equal(held.GetMemoryRoot(), memory[:]))
+	return !lag.At.IsZero() && (same || held == nil || held.GetReceiving())
+}
+
+// standbyHere describes this site's standby of a desktop, in its keeper's words.
+func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) (*apiv1.ListStandbysResponse, error) {
+	var d *ledger.Desktop
+	var live bool
+	var obstacle error
+	if err := s.read(func(state *ledger.State) {
+		d = state.Desktop(q.GetName())
+		live, obstacle = state.Live(d.Host), state.Obstacle(d, time.Now())
+	}); err != nil {
+		return nil, err
+	}
+	answer := &apiv1.ListStandbysResponse{NoCopyAhead: !s.Uplink().CopyAhead}
+	switch keeper := d.Host.Node; {
+	case d.Presence != ledger.Away || keeper == "":
+	case !live:
+		obstacle = cmp.Or(obstacle, fmt.Errorf("its keeper %s is down or has restarted, and has yet to be replaced", keeper))
+	case keeper != s.self:
+		return atNode(ctx, s, keeper, peer.ListStandbys, q)
+	default:
+		held, err := s.Holding(d)
+		obstacle = cmp.Or(obstacle, err)
+		answer.Standbys = []*apiv1.Standby{{Site: string(keeper.Site()), Keeper: string(keeper)}}
+		answer.Content = &apiv1.StandbyContent{DiskRoot: held.Roots[protocol.Disk][:], MemoryRoot: held.Roots[protocol.Memory][:], Receiving: held.Receiving}
+	}
+	if obstacle != nil {
+		answer.Obstacle = obstacle.Error()
+	}
+	return answer, nil
+}
+
+// soughtSites returns the other sites to which a resident's host has reason to copy it.
+func soughtSites(d *ledger.Desktop) (sites []cluster.Site) {
+	if m := d.Pending(); m != nil {
+		return slices.DeleteFunc([]cluster.Site{m.To}, func(site cluster.Site) bool { return site == d.Site })
+	}
+	for _, p := range d.Prospects(time.Now()) {
+		sites = append(sites, p.Site)
+	}
+	return sites
 }
 
 // standbySites returns the other sites to which a resident has been copied.

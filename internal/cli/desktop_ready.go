@@ -24,8 +24,9 @@ func newDesktopReadyCommand() *cobra.Command {
 		Short: "Show which desktops are ready for their next commute",
 		Long: `Show which desktops are ready for their next commute: to work if they are at home, and otherwise home.
 
-One is ready if that site holds a standby that lacked at most --within when the two were last compared,
-in the last 15 minutes. Only desktops from 'desktop bulk-create' have a commute. The exit code is 1 unless all are ready.`,
+One is ready if nothing would keep it from moving now, and that site holds a standby that lacked at most
+--within when the two were last compared, in the last 15 minutes. Each standby's keeper is asked whether it
+still holds what was compared. Only desktops from 'desktop bulk-create' have a commute. The exit code is 1 unless all are ready.`,
 		Example: `  driftdesk desktop ready --site harbor
   driftdesk desktop ready --json | jq -r '.trips[] | select(.ready | not).desktop'`,
 		Args: takes(),
@@ -88,6 +89,8 @@ func whyUnready(s *apiv1.Standby, within config.Size) string {
 	switch {
 	case s.GetError() != "":
 		return s.GetError()
+	case s.GetObstacle() != "":
+		return s.GetObstacle()
 	case s.GetKeeper() == "":
 		return "no standby"
 	case time.Since(s.GetCompared().AsTime()) > staleAfter:

@@ -182,7 +182,7 @@ func (n *node) run(ctx context.Context) error {
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, DryRun: n.mover.DryRun, AttachDisk: disks.Attach, Uplink: n.mail.link.Policy,
 			Monitor: monitor, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Lags: n.mover.Lags, Load: n.mail.link.Load,
+			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, Load: n.mail.link.Load,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {

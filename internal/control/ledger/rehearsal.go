@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,15 @@ func (s *State) Rehearse(c Keep, now time.Time) (cluster.Node, error) {
 		return "", err
 	}
 	return c.On, t.seat(d, c.On, d.Replicas)
+}
+
+// Obstacle says why a desktop could not move here from another site now. Its room is checked only if the record has its size.
+func (s *State) Obstacle(d *Desktop, now time.Time) error {
+	if err := cmp.Or(s.Pause.Err(s.Site), s.Receives(WholeSite)); err != nil || d.Presence != Away || d.Attempt != nil || d.Spec.MemoryBytes == 0 {
+		return err
+	}
+	_, err := s.Rehearse(Keep{Sighting: d.Sighting(), Spec: d.Spec, Worth: Coming}, now)
+	return err
 }
 
 // Uses reports whether an image or a desktop's disk at this site has the layer, so that some node here should.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
 
@@ -17,6 +18,14 @@ const (
 
 // Trees describe a desktop's state. One is nil for a volume that a transfer leaves alone.
 type Trees [Volumes]*hashtree.Tree
+
+// A Holding is what a keeper holds of a standby at one moment.
+type Holding struct {
+	Roots [Volumes]page.Hash
+
+	// Receiving means that a sender has learnt what the copy holds, and is changing it.
+	Receiving bool
+}
 
 // SourceOf returns how a reference names a volume.
 func SourceOf(v Volume) codec.Source {

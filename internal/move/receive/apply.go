@@ -37,6 +37,7 @@ func (in *intake) tree(v protocol.Volume) (tree *hashtree.Tree) {
 
 // take applies steps in order, whichever way each comes first.
 func (in *intake) take(ctx context.Context, st protocol.Step) error {
+	in.stepped.Store(true)
 	in.steps.add(st)
 	for st, ok := in.steps.next(); ok; st, ok = in.steps.next() {
 		if err := in.apply(ctx, st); err != nil {

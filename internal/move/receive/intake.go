@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -47,6 +48,7 @@ type intake struct {
 	release func() // the standby
 	loader  *preload.Loader
 	steps   sequence
+	stepped atomic.Bool // a step has come, so the sender knows what the copy holds
 	arrived bool
 	counted bool // among the receiver's inbound
 	reader  sync.WaitGroup

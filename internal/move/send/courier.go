@@ -61,7 +61,10 @@ type courier struct {
 	keeper cluster.Node // as last known
 	theirs mirror
 	turn   int
-	held   bool // the progress's reason is that the receiver's site is paused
+
+	confirmed time.Time // the end of the last session, if it ended well
+
+	held bool // the progress's reason is that the receiver's site is paused
 
 	mu       sync.Mutex
 	goal     goal

@@ -76,6 +76,20 @@ func (t *transfer) whole() (bytes int64) {
 type Lag struct {
 	Bytes int64 // before encoding
 	At    time.Time
+
+	// Roots are those of the standby that it was measured against. One is Absent for a volume that is not sent.
+	Roots [protocol.Volumes]page.Hash
+}
+
+// noteLag measures the mirror against the last scan.
+func (t *transfer) noteLag() {
+	lag := &Lag{At: t.plan.made}
+	for v, numbers := range t.differences(&t.theirs) {
+		if t.sends(protocol.Volume(v)) {
+			lag.Bytes, lag.Roots[v] = lag.Bytes+int64(len(numbers))*page.Size, t.theirs.trees[v].Root()
+		}
+	}
+	t.lag.Store(lag)
 }
 
 // Lags returns the sites to which this node copies the desktop. A lag is zero until it has been measured.

@@ -62,8 +62,8 @@ func (t *transfer) survey(ctx context.Context) (err error) {
 	}
 	theirs, last := t.mirrored(), t.plan
 	all := plan{made: time.Now(), todo: t.differences(theirs)}
-	if all.lacking = all.pages(); theirs == &t.theirs {
-		t.lag.Store(&Lag{all.left(), all.made})
+	if all.lacking = all.pages(); theirs == &t.theirs && t.aimed().move == "" {
+		defer t.noteLag()
 	}
 	for v, numbers := range all.todo {
 		if all.perPage[v] = t.spent[v].perPage(); time.Since(last.made) > recently || last.holding || all.perPage[v] == 0 {

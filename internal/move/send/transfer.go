@@ -21,6 +21,9 @@ const (
 	// So is one that lacks this many pages, however little has changed in each: a move would have to read and hash them all.
 	refreshPages = 8192
 
+	// So is one whose keeper has not been heard for this long, or whose last session broke off: it may hold less than the mirror.
+	confirmEvery = time.Minute
+
 	// A refresh of this part of the memory's size is worth half as much, for each byte, as a large one.
 	// A smaller one is mostly round trips, and recent writes that may yet be overwritten.
 	tricklePart = 128
@@ -74,7 +77,7 @@ func (t *transfer) run(ctx context.Context) error {
 		return err
 	}
 	if g := t.aimed(); g.move == "" {
-		if known && t.plan.bytes() < max(leastRefresh, t.record.Spec.MemoryBytes/refreshPart) && t.plan.pages() < refreshPages {
+		if known && time.Since(t.confirmed) < confirmEvery && t.plan.bytes() < max(leastRefresh, t.record.Spec.MemoryBytes/refreshPart) && t.plan.pages() < refreshPages {
 			return nil
 		}
 		if err := t.queue(ctx); err != nil {
@@ -83,6 +86,7 @@ func (t *transfer) run(ctx context.Context) error {
 	} else if known {
 		t.want() // so that the grant comes with the welcome
 	}
+	t.confirmed = time.Time{}
 	if err := t.connect(ctx); err != nil {
 		return err
 	}
@@ -98,7 +102,9 @@ func (t *transfer) run(ctx context.Context) error {
 		}
 	}
 	t.flow.Want(uplink.Need{Class: uplink.Ahead, Worth: t.worth}, time.Now())
-	t.part()
+	if t.part(); !t.moved {
+		t.noteLag()
+	}
 	if t.moved && t.guest != nil {
 		if err := t.leave(t.Mover.ctx, t.ours[protocol.Memory]); err != nil {
 			t.log.Error("cannot audit the memory that the desktop left, or keep it", "error", err)
@@ -266,6 +272,7 @@ func (t *transfer) mirrored() *mirror {
 // part ends the session, and keeps its stream for another.
 func (t *transfer) part() {
 	if answer, _ := t.session.ask(protocol.Bye{}); answer == any(protocol.Farewell{}) {
+		t.confirmed = time.Now()
 		t.recycle()
 	}
 }

@@ -122,7 +122,7 @@ func (s *Shelf) use(name string, sl *slot, spec ledger.Spec, img *image.Image) (
 	if sl.id != spec.ID {
 		s.remove(name, sl)
 	}
-	if sl.memory != nil && sl.memory.failed.Load() {
+	if _, err := os.Stat(s.path(name, spec.ID)); sl.memory != nil && (err != nil || sl.memory.failed.Load()) {
 		sl.close()
 	}
 	if s.setOwner(sl, spec.ID); sl.memory == nil {

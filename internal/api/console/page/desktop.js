@@ -9,9 +9,17 @@ import { badge, button, card, empty, figures, muted, notice, row, staleness, tab
 import { href, may, poll } from './state.js'
 
 /** @param {Standby} s */
+function standbyState(s) {
+  if (s.error) return badge('unreachable')
+  if (s.obstacle) return [badge('blocked', 'warn'), h('span.prose', {}, s.obstacle)]
+  if (!s.keeper) return badge(s.refreshed ? 'planned' : 'no copy')
+  if (!s.refreshed) return badge('resting')
+  return s.compared ? badge('kept fresh', 'good') : badge('unconfirmed')
+}
+
+/** @param {Standby} s */
 function standbyRow(s) {
-  const state = s.error ? badge('unreachable') : !s.keeper ? badge(s.refreshed ? 'planned' : 'discarded') : s.refreshed ? badge('kept fresh', 'good') : badge('resting')
-  return row({ 'data-key': s.site, title: s.error }, s.site, state, s.keeper ?? muted('–'),
+  return row({ 'data-key': s.site, title: s.error }, s.site, standbyState(s), s.keeper ?? muted('–'),
     s.compared ? bytes(s.bytesBehind) : muted('–'), muted(s.compared ? ago(s.compared) : '–'))
 }
 
