@@ -92,18 +92,26 @@ func (c city) SearchDesktops(_ context.Context, q *apiv1.SearchDesktopsRequest) 
 	return answer, nil
 }
 
-func TestTheConsoleWithFortySites(t *testing.T) {
-	takeTurn(t)
-	var c city
+func newCity() (c city) {
 	for i := range citySites {
 		c.sites = append(c.sites, fmt.Sprint([]string{"airport", "downtown", "harbor", "hills", "suburb"}[i%5], "-", i/5+1))
 	}
 	slices.Sort(c.sites)
+	return c
+}
+
+// openFakeConsole opens the console of a cluster whose answers are the handler's.
+func openFakeConsole(t *testing.T, handler apiv1.DriftdeskServiceHandler) tab {
+	takeTurn(t)
 	fake, w := apitest.NewCluster(t), emptyWorld(t)
-	fake.Add("airport-1/1", c)
+	fake.Add("airport-1/1", handler)
 	settings, err := toml.Marshal(fake.Settings)
 	require.NoError(t, err)
-	b := w.openConsole(startChromium(t), w.relay(driftdesk(t.Context(), w.write("client.toml", settings), "console"))())
+	return w.openConsole(startChromium(t), w.relay(driftdesk(t.Context(), w.write("client.toml", settings), "console"))())
+}
+
+func TestTheConsoleWithFortySites(t *testing.T) {
+	b := openFakeConsole(t, newCity())
 	b.shows("sites", "39 of 40")
 	b.screenshot("map")
 	require.Equal(t, citySites, evaluate[int](t, b, "document.querySelectorAll('#map .spoke').length"))

@@ -136,6 +136,8 @@ func TestTheConsole(t *testing.T) {
 		b.shows("move-state", "copying")
 		b.screenshot("overview")
 		b.press("#cancel", kb.Enter)
+		b.shows("dialog-title", "Cancel the move of carol?")
+		b.press("#confirm", kb.Enter)
 		b.shows("toast", "Cancelled the move of carol.")
 		d.ends(id, apiv1.MoveState_MOVE_STATE_CANCELLED)
 		b.has("#reason", "^at the request of ")

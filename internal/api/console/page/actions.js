@@ -3,7 +3,7 @@
 
 import { call } from './api.js'
 import { byId, h, patch } from './dom.js'
-import { bytes, num, seconds, span, word } from './format.js'
+import { ago, bytes, num, seconds, span, word } from './format.js'
 import { button, figures, health, muted, notice } from './parts.js'
 import { cluster, explain, href, poll, redraw } from './state.js'
 
@@ -24,7 +24,7 @@ let question
 let toastTimer = 0
 
 /** @param {string} text */
-function toast(text) {
+export function toast(text) {
   byId('toast').textContent = text
   clearTimeout(toastTimer)
   toastTimer = setTimeout(() => byId('toast').replaceChildren(), toastFor)
@@ -123,11 +123,14 @@ export function moveDesktop({ name, site, host }) {
 }
 
 /** @param {Move} m */
-export async function cancelMove(m) {
-  toast(await call('CancelMove', { name: m.desktop, id: m.id }).then(
-    ({ move }) => word(move.state) === 'cancelled' ? `Cancelled the move of ${m.desktop}.` : `Too late: the move of ${m.desktop} has ended as ${word(move.state)}.`,
-    error => `The move of ${m.desktop} was not cancelled: ${explain(error)}`))
-}
+export const cancelMove = m => ask({
+  title: `Cancel the move of ${m.desktop}?`,
+  body: () => [h('p', {}, `${m.byUser ? 'Its user' : 'An operator'} asked for it to go to ${m.toNode ?? m.to}, ${ago(m.requested)}. It will stay at ${m.from}.`)],
+  actions: [['Cancel the move', async () => {
+    const state = word((await call('CancelMove', { name: m.desktop, id: m.id })).move.state)
+    return state === 'cancelled' ? `Cancelled the move of ${m.desktop}.` : `Too late: the move of ${m.desktop} has ended as ${state}.`
+  }]],
+})
 
 /** @param {string} target a site, or a node as SITE/NAME @param {string} desktops */
 export const drain = (target, desktops) => ask({

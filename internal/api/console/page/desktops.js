@@ -42,7 +42,7 @@ function desktopRow(d) {
     standbys.length ? [...standbys.slice(0, shownStandbys).map(site => h('span.chip', {}, site)), standbys.length > shownStandbys && muted(`+${standbys.length - shownStandbys}`)] : muted('–'),
     m ? [badge(word(m.state)), muted(`to ${m.toNode ?? m.to}${m.ended ? `, ${ago(m.ended)}` : ''}`)] : muted('–'),
     may('helpdesk') && !d.deletion && (m && inFlight(m)
-      ? button('Cancel', () => cancelMove(m), { 'data-key': 'cancel', 'aria-label': `Cancel the move of ${d.name}` })
+      ? button('Cancel…', () => cancelMove(m), { 'data-key': 'cancel', 'aria-label': `Cancel the move of ${d.name}` })
       : button('Move…', () => moveDesktop(d), { 'data-key': 'move', 'aria-label': `Move ${d.name}` })))
 }
 

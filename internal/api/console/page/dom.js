@@ -2,6 +2,8 @@
 // Views build fresh elements, and patch makes the page match them, so that focus, typing and animations last.
 // A string only ever becomes a text node or an attribute's value.
 
+import { isHeld } from './pointer.js'
+
 /** @typedef {Node | string | number | false | null | undefined} Leaf */
 /** @typedef {Leaf | Leaf[]} Child */
 /** @typedef {Record<string, string | number | boolean | undefined | ((event: any) => unknown)>} Attributes */
@@ -44,11 +46,17 @@ export function patch(parent, wanted) {
   /** @type {Map<string, ChildNode[]>} */
   const spare = new Map()
   for (const old of Array.from(parent.childNodes)) spare.set(identity(old), [...spare.get(identity(old)) ?? [], old])
-  const children = wanted.map(fresh => {
+  let children = wanted.map(fresh => {
     const old = spare.get(identity(fresh))?.shift()
     return old ? update(old, fresh) : fresh
   })
-  for (const unused of [...spare.values()].flat()) unused.remove()
+  const unused = [...spare.values()].flat()
+  if (isHeld(parent)) {
+    for (const row of unused) if (row instanceof Element) row.setAttribute('inert', '')
+    children = [...new Set([...Array.from(parent.childNodes), ...children])]
+  } else {
+    for (const child of unused) child.remove()
+  }
   const focused = document.activeElement
   /** @type {Node | null} */
   let next = parent.firstChild
@@ -65,12 +73,12 @@ function update(old, fresh) {
     if (old.nodeValue !== fresh.nodeValue) old.nodeValue = fresh.nodeValue
     return old
   }
+  const control = (old instanceof HTMLInputElement || old instanceof HTMLSelectElement) && old.type !== 'password' && old !== document.activeElement
+  const value = Reflect.get(fresh, 'value')
+  patch(old, Array.from(fresh.childNodes)) // before the attributes, since isHeld goes by what was shown
   for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name)
   for (const { name, value } of Array.from(fresh.attributes)) if (old.getAttribute(name) !== value) old.setAttribute(name, value)
   for (const name of handlers) Reflect.set(old, name, Reflect.get(fresh, name))
-  const control = (old instanceof HTMLInputElement || old instanceof HTMLSelectElement) && old.type !== 'password' && old !== document.activeElement
-  const value = Reflect.get(fresh, 'value')
-  patch(old, Array.from(fresh.childNodes))
   if (control) old.value = value
   return old
 }

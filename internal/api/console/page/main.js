@@ -1,7 +1,7 @@
 // @ts-check
 // The frame around the views, signing in, and the keys.
 
-import { drawDialog } from './actions.js'
+import { drawDialog, toast } from './actions.js'
 import { redeem, signedIn, useToken } from './api.js'
 import { desktop } from './desktop.js'
 import { desktops } from './desktops.js'
@@ -11,6 +11,7 @@ import { images } from './images.js'
 import { nodes } from './nodes.js'
 import { overview } from './overview.js'
 import { badge, button, empty, muted, notice } from './parts.js'
+import { guardClicks, watchTarget } from './pointer.js'
 import { cluster, explain, href, leave, place, redraw, run } from './state.js'
 
 const views = new Map(Object.entries({ overview, desktops, desktop, nodes, images, history: events }))
@@ -69,8 +70,10 @@ function frame() {
 
 function paint() {
   document.documentElement.dataset.theme = theme()
-  patch(byId('app'), signedIn() ? frame() : [signIn()])
-  drawDialog()
+  watchTarget(() => {
+    patch(byId('app'), signedIn() ? frame() : [signIn()])
+    drawDialog()
+  })
   if (focusNext) document.getElementById(focusNext)?.focus()
   focusNext = ''
 }
@@ -85,6 +88,7 @@ async function arrive() {
   redraw()
 }
 
+guardClicks(() => toast('The page changed under the pointer, so that click did nothing.'))
 addEventListener('hashchange', arrive)
 addEventListener('keydown', event => {
   if (event.ctrlKey || event.metaKey || event.altKey || event.target instanceof Element && event.target.closest('input, select, dialog')) return

@@ -59,7 +59,7 @@ export function moveCard(m, warning = null, outline = false) {
   const freeze = m.freeze ?? m.forecastFreeze
   return card([desktopLink(m.desktop), ' ', route(m)], [
     h('span', { id: 'move-state' }, badge(state)),
-    live && may('helpdesk') && button('Cancel', () => cancelMove(m), { id: 'cancel', 'aria-label': 'Cancel the move' }),
+    live && may('helpdesk') && button('Cancel…', () => cancelMove(m), { id: 'cancel', 'aria-label': `Cancel the move of ${m.desktop}` }),
   ],
   warning,
   m.reason && notice(['refused', 'failed'].includes(state) ? 'bad' : '', h('span', { id: 'reason' }, m.reason)),
