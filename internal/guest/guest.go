@@ -29,6 +29,7 @@ var (
 type Config struct {
 	ID          string // unique for ever, safe as a file name; also the NBD export of the guest's disk
 	Desktop     string
+	DesktopID   string // tells the desktop from others that have had its name
 	MemoryBytes int64
 	DiskBytes   int64
 	Args        string // read by the guest when it boots, like a kernel's command line

@@ -40,7 +40,8 @@ func (d *desktop) serveUsers(elapsed time.Duration) {
 			return
 		}
 		u.services = service.NewHost(clock.Now(), service.Config{
-			Apps: apps.All(), Work: d.work, MemoryBytes: d.config.MemoryBytes, Site: u.site, Epoch: d.epoch, Send: u.port.Send,
+			Desktop: service.Desktop{Name: d.config.Desktop, ID: d.config.DesktopID},
+			Apps:    apps.All(), Work: d.work, MemoryBytes: d.config.MemoryBytes, Site: u.site, Epoch: d.epoch, Send: u.port.Send,
 		})
 	}
 	for _, l := range letters {

@@ -198,22 +198,6 @@ func TestTheDesktopInABrowser(t *testing.T) {
 		require.Equal(w.t, "before, and during", open().text(w.t, "notes"))
 	})
 
-	w.each("merges the typing of two tabs", func(w *world) {
-		d, _, open := serve(w)
-		first, second := open(), open()
-		first.do(chromedp.KeyEvent("🚆"))
-		second.shows("notes", "🚆")
-		second.do(chromedp.KeyEvent(kb.Home))
-		first.shows("status", "Saved")
-		w.must("desktop", "stop", d.name)
-		first.do(chromedp.KeyEvent("🚇 after"))
-		second.do(chromedp.KeyEvent("before 🚉"))
-		w.must("desktop", "start", d.name)
-		for _, b := range []tab{first, second, open()} {
-			b.shows("notes", "before 🚉🚆🚇 after")
-		}
-	})
-
 	w.each("takes a paste that fills the notes, and no more", func(w *world) {
 		_, _, open := serve(w)
 		b, text := open(), strings.Repeat("<🚆> 語", 6<<10)

@@ -17,6 +17,7 @@ const maxApps = 16
 
 // Config describes the desktop that a Host runs in.
 type Config struct {
+	Desktop     Desktop
 	Apps        []App
 	Work        *workload.Workload // which lends memory and disk; it must be Ready
 	MemoryBytes int64

@@ -29,6 +29,7 @@ func (m *machine) Memory() []byte     { return m.lent(m.memoryAt, m.memorySize) 
 func (m *machine) Site() string       { return string(m.host.cfg.Site) }
 func (m *machine) Now() time.Duration { return m.host.header.now }
 
+func (m *machine) Desktop() Desktop     { return m.host.cfg.Desktop }
 func (m *machine) Epoch() cluster.Epoch { return m.host.cfg.Epoch }
 func (m *machine) ScreenRate() float64  { return m.host.cfg.Work.ScreenRate() }
 

@@ -48,8 +48,17 @@ type App interface {
 	Tick(m Machine, conns iter.Seq[Conn])
 }
 
+// A Desktop says which desktop an app runs in. It is the same after moves and reboots.
+type Desktop struct {
+	Name string
+	ID   string // tells it from others that have had its name
+}
+
 // A Machine is an app's share of the desktop.
 type Machine interface {
+	// Desktop returns which desktop this is.
+	Desktop() Desktop
+
 	// Memory returns the app's own memory, which starts on a page boundary.
 	Memory() []byte
 

@@ -34,6 +34,9 @@ func Boot(app service.App, desktopMemory int64, disk []byte) *Machine {
 	return m
 }
 
+// Desktop implements service.Machine.
+func (*Machine) Desktop() service.Desktop { return service.Desktop{Name: "alice", ID: "a11ce"} }
+
 // Memory implements service.Machine.
 func (m *Machine) Memory() []byte { return m.memory }
 

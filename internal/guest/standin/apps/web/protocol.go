@@ -23,6 +23,8 @@ type frame struct {
 // A part is some of the text, which a page gets on connecting and when another has edited it.
 // The parts start again from offset zero if the text changes before the last.
 type part struct {
+	Desktop  string `json:"desktop"` // its name
+	ID       string `json:"id"`      // of the desktop; a page edits only the one whose text it first got
 	Revision uint64 `json:"revision"`
 	Offset   int    `json:"offset"`
 	Text     string `json:"text"`
@@ -31,7 +33,7 @@ type part struct {
 }
 
 // An edit goes from the page to the desktop. It is ignored unless Base is the current
-// revision: the page then gets the current text, and merges its typing into that.
+// revision: the page then gets the current text.
 type edit struct {
 	Base   uint64 `json:"base"`
 	At     int    `json:"at"`

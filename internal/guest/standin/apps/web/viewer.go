@@ -122,13 +122,16 @@ func (v *viewer) sendText(n *notes) {
 	if v.Revision != n.Revision {
 		v.Revision, v.Sent, v.Whole = n.Revision, 0, false
 	}
-	for !v.Whole {
+	for desktop := n.machine.Desktop(); !v.Whole; {
 		rest := n.text()[v.Sent:]
 		length := min(len(rest), partSize)
 		for length < len(rest) && !utf8.RuneStart(rest[length]) {
 			length--
 		}
-		p := part{Revision: v.Revision, Offset: int(v.Sent), Text: string(rest[:length]), Last: length == len(rest), Capacity: capacity}
+		p := part{
+			Desktop: desktop.Name, ID: desktop.ID, Capacity: capacity,
+			Revision: v.Revision, Offset: int(v.Sent), Text: string(rest[:length]), Last: length == len(rest),
+		}
 		if !v.send(message{Part: &p}, reserve) {
 			return
 		}

@@ -4,7 +4,11 @@ import { chartSpan, drawGaps, drawScene } from './scene.js'
 
 /** A gap between frames counts as a freeze if the site changes in it, or if it lasts this many ms. */
 const noticeable = 200
-const reconnectDelay = 500
+
+const troubles = {
+  silent: 'The desktop does not answer: it is stopped or out of reach. “driftdesk connect” says which.',
+  refused: 'The connection has ended: your token has expired or been revoked, or “driftdesk connect” was stopped. Its last line says which.',
+}
 
 /** @param {string} id */
 const element = id => /** @type {HTMLElement} */ (document.getElementById(id))
@@ -23,22 +27,23 @@ let latest
 /** @type {import('./scene.js').Gap[]} */
 let gaps = []
 let drawing = 0
+/** Why there are no frames, if there have been none for a while. */
+let outage = ''
 
 /** @param {MessageEvent<import('./protocol').Arrival[]>} event */
 socket.onmessage = ({ data: arrivals }) => {
   order('more')
-  for (const { at, message } of arrivals) {
-    if (message) {
-      notes.hear(message)
-      if (message.frame) showFrame(message.frame, at)
-    } else {
+  for (const { at, message, trouble } of arrivals) {
+    if (message) notes.hear(message)
+    if (message?.frame && notes.connected) showFrame(message.frame, at)
+    if (trouble && trouble !== 'closed') outage = troubles[trouble]
+    if (trouble && trouble !== 'silent') {
       notes.disconnected()
-      setTimeout(() => order('open'), reconnectDelay)
+      order('reconnect')
     }
   }
   showStatus()
 }
-order('open')
 
 /**
  * Leaves an unchanged text alone, so that a screen reader does not say it again.
@@ -50,7 +55,18 @@ function show(id, text) {
 }
 
 function showStatus() {
-  const [state, text] = notes.status
+  const { owner, stranger, conflict, unsaved } = notes
+  const trouble = stranger === undefined ? outage
+    : `This address now leads to another desktop, ${stranger}, which gets nothing from this tab. Reload the page to open it.`
+  element('trouble').hidden = !trouble
+  show('trouble', trouble + (trouble && unsaved ? ' What you typed is kept in this tab.' : ''))
+  show('desktop', owner?.name ?? '')
+  show('presence', trouble ? 'Last seen at' : 'Running at')
+  element('site').classList.toggle('old', Boolean(trouble))
+  if (trouble) show('round-trip', '–')
+  element('conflict').hidden = conflict === undefined
+  show('theirs', conflict ?? '')
+  const [state, text] = trouble ? ['bad', unsaved ? 'Not saved: no connection' : 'No connection'] : notes.status
   element('status').dataset.state = state
   show('status', text)
 }
@@ -71,6 +87,7 @@ function showFrame(frame, at) {
     }
   }
   latest = { frame, at }
+  outage = ''
   show('site', frame.site)
   show('round-trip', frame.roundTripMs > 0 ? duration(frame.roundTripMs) : '–')
   cancelAnimationFrame(drawing)
@@ -80,9 +97,15 @@ function showFrame(frame, at) {
   })
 }
 
-area.oninput = () => {
-  notes.flush()
+/** @param {() => void} change */
+const edit = change => () => {
+  change()
+  area.focus()
   showStatus()
 }
+
+area.oninput = edit(() => notes.typed())
+element('keep-ours').onclick = edit(() => notes.keepOurs())
+element('take-theirs').onclick = edit(() => notes.takeTheirs())
 element('dismiss').onclick = () => { element('notice').hidden = true }
 window.onbeforeunload = event => { if (notes.unsent) event.preventDefault() }

@@ -1,5 +1,5 @@
 // @ts-check
-import { apply, difference, merge } from './splice.js'
+import { apply, difference } from './splice.js'
 
 /** An edit inserts at most this many characters, so that it fits the desktop's buffer however they are escaped. */
 const longestInsert = 500
@@ -8,18 +8,31 @@ const longestInsert = 500
 const bytes = text => new TextEncoder().encode(text).length
 
 /**
- * Keeps a text area and the desktop's notes the same. One edit is in flight at a time, and what
- * is typed meanwhile becomes the next, so typing never waits for the desktop.
+ * Keeps a text area and one desktop's notes the same. One edit is in flight at a time, so typing never waits.
+ *
+ * Two texts are never merged. The tab sends only what was typed in it, only to the desktop that it first reached,
+ * and only on top of a text that its own was made from. On any other text it is in conflict, and its user chooses.
  */
 export class Notes {
+  /** @type {{id: string, name: string} | undefined} The desktop that these notes belong to. */
+  owner
+  /** @type {string | undefined} The name of another desktop, if the connection leads there. */
+  stranger
+  /** @type {string | undefined} The desktop's text, while the tab has typing that was not made from it. */
+  conflict
+
   /** The desktop's text at #revision. */
   #text = ''
-  /** @type {number | undefined} Undefined until the text has come on this connection. */
+  /** @type {number | undefined} Undefined until the owner's text has come on this connection. */
   #revision
   /** @type {string | undefined} What the desktop will hold once it has applied the edit in flight. */
   #sent
-  /** @type {Map<number, string>} Earlier texts that a reboot could bring back. */
-  #earlier = new Map()
+  /** @type {string[]} Texts that the area has held, which the desktop is to go through in turn. */
+  #queue = []
+  /** @type {Map<number, string>} The revisions that led to the area's text, from the last that was saved, in order. */
+  #ancestors = new Map()
+  /** The revision of this tab's last edit, or zero if another's has followed it. */
+  #edited = 0
   #saved = 0
   #capacity = Infinity
   #parts = ''
@@ -36,51 +49,75 @@ export class Notes {
     this.#send = send
   }
 
-  /** Sends the next edit, if it is time for one. */
-  flush() {
-    if (this.#revision === undefined || this.#sent !== undefined || this.#area.value === this.#text || this.#excess() > 0) return
-    const splice = difference(this.#text, this.#area.value)
-    splice.insert = [...splice.insert].slice(0, longestInsert).join('')
-    this.#sent = apply(this.#text, splice)
-    this.#send({
-      base: this.#revision,
-      at: bytes(this.#text.slice(0, splice.start)),
-      remove: bytes(this.#text.slice(splice.start, splice.end)),
-      insert: splice.insert,
-    })
+  /** Queues the area's text. It replaces the last in the queue if one edit can still reach it. */
+  typed() {
+    const text = this.#area.value, before = this.#queue.at(-2) ?? this.#sent ?? this.#text
+    if (this.#excess() > 0) return
+    if (difference(before, text).insert.length <= longestInsert) this.#queue.pop()
+    this.#queue.push(text)
+    this.#flush()
   }
 
   /** @param {import('./protocol').Message} message */
   hear({ frame, part, applied }) {
-    if (frame) {
-      this.#saved = frame.saved
-      this.#problem = frame.problem ?? ''
-      if (this.#revision !== undefined) this.#earlier = new Map([...this.#earlier].filter(([revision]) => revision >= frame.saved))
-    }
     if (part) {
       this.#capacity = part.capacity
       this.#parts = (part.offset > 0 ? this.#parts : '') + part.text
-      if (part.last) this.#replace(part.revision, this.#parts)
+      if (part.last) this.#receive(part, this.#parts)
+    }
+    if (this.#revision === undefined) return
+    if (frame) {
+      this.#saved = frame.saved
+      this.#problem = frame.problem ?? ''
+      const oldest = this.#problem ? this.#revision : Math.min(frame.saved, this.#revision)
+      for (const revision of this.#ancestors.keys()) if (revision < oldest) this.#ancestors.delete(revision)
     }
     if (applied !== undefined && this.#sent !== undefined) this.#advance(applied, this.#sent)
   }
 
   disconnected() {
-    this.#revision = undefined
+    this.#revision = this.stranger = undefined
   }
 
-  /** Whether closing the page would lose typing. */
+  /** Ends a conflict by replacing the desktop's text with the area's. */
+  keepOurs() {
+    this.conflict = undefined
+    this.#queue = []
+    this.typed()
+  }
+
+  /** Ends a conflict by replacing the area's text with the desktop's. */
+  takeTheirs() {
+    const { start, end, insert } = difference(this.#area.value, this.#text)
+    this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+    this.conflict = undefined
+    this.#queue = []
+    this.#edited = 0
+  }
+
+  /** Whether the connection leads to the owner, and has brought its text. */
+  get connected() {
+    return this.#revision !== undefined
+  }
+
+  /** Whether the area has typing that the desktop has not taken. */
   get unsent() {
-    return this.#area.value !== this.#text
+    return this.#queue.length > 0 || this.#sent !== undefined || this.conflict !== undefined || this.#excess() > 0
+  }
+
+  /** Whether the area has typing that the desktop's disk may lack. */
+  get unsaved() {
+    return this.unsent || this.#edited > this.#saved
   }
 
   /** @returns {['good' | 'busy' | 'bad', string]} */
   get status() {
     if (this.#problem) return ['bad', `Not saved: ${this.#problem}`]
     if (this.#area.disabled) return ['busy', 'Loading…']
+    if (this.conflict !== undefined) return ['bad', 'Not saved: the desktop has other notes']
     if (this.#excess() > 0) return ['bad', `Not saved: ${this.#excess()} bytes too long`]
     if (this.#revision === undefined) return ['busy', 'Reconnecting…']
-    if (this.unsent || this.#sent !== undefined || this.#saved < this.#revision) return ['busy', 'Saving…']
+    if (this.unsent || this.#saved < this.#revision) return ['busy', 'Saving…']
     return ['good', 'Saved']
   }
 
@@ -89,21 +126,36 @@ export class Notes {
   }
 
   /**
-   * Takes the desktop's text, and keeps the typing that it lacks. The edit in flight is void.
-   * @param {number} revision
+   * Acts on a desktop's whole text, which comes on each new connection and after another tab's edit. The edit in flight is void.
+   * @param {import('./protocol').Part} last
    * @param {string} text
    */
-  #replace(revision, text) {
-    const reconnected = this.#revision === undefined
-    const ours = reconnected && [this.#sent, ...this.#earlier.values()].includes(text)
-    const merged = ours ? this.#area.value : merge(this.#text, this.#area.value, text)
-    const { start, end, insert } = difference(this.#area.value, merged)
-    this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+  #receive({ id, desktop, revision }, text) {
+    this.owner ??= { id, name: desktop }
+    if (!this.connected && id !== this.owner.id) {
+      this.stranger = desktop
+      return
+    }
+    // Only a reboot, which ends the connection, can undo an edit that has been applied.
+    const ours = this.connected ? this.unsent : this.unsaved
+    const known = this.#ancestors.get(revision) === text, undone = [...this.#ancestors].filter(([later]) => later > revision)
+    if (!known && !this.connected) this.#ancestors.clear()
+    for (const [later] of undone) this.#ancestors.delete(later)
+    this.#text = text
+    if (!ours || text === this.#area.value) {
+      this.takeTheirs()
+    } else if (known && this.conflict === undefined) {
+      this.#queue.unshift(...undone.map(([, later]) => later))
+    } else {
+      this.conflict = text
+    }
     if (this.#area.disabled) {
       this.#area.disabled = false
       this.#area.focus()
     }
-    if (reconnected) this.#earlier.clear()
+    // Text that this tab may have sent stays its own to send again, until it has been saved.
+    this.#edited = ours ? revision : 0
+    this.#saved = Math.min(this.#saved, revision)
     this.#advance(revision, text)
   }
 
@@ -115,7 +167,25 @@ export class Notes {
     this.#revision = revision
     this.#text = text
     this.#sent = undefined
-    this.#earlier.set(revision, text)
-    this.flush()
+    this.#ancestors.set(revision, text)
+    this.#flush()
+  }
+
+  /** Sends the next edit, if it is time for one. */
+  #flush() {
+    if (this.#revision === undefined || this.#sent !== undefined || this.conflict !== undefined) return
+    while (this.#queue[0] === this.#text) this.#queue.shift()
+    if (this.#queue.length === 0) return
+    const splice = difference(this.#text, this.#queue[0])
+    splice.insert = [...splice.insert].slice(0, longestInsert).join('')
+    this.#sent = apply(this.#text, splice)
+    this.#edited = this.#revision + 1
+    this.#ancestors.set(this.#edited, this.#sent)
+    this.#send({
+      base: this.#revision,
+      at: bytes(this.#text.slice(0, splice.start)),
+      remove: bytes(this.#text.slice(splice.start, splice.end)),
+      insert: splice.insert,
+    })
   }
 }

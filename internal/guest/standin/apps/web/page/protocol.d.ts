@@ -10,6 +10,8 @@ export interface Frame {
 }
 
 export interface Part {
+  desktop: string
+  id: string
   revision: number
   offset: number
   text: string
@@ -32,10 +34,14 @@ export interface Edit {
 
 // Between the page and its worker.
 
-/** One without a message says that the socket has closed. The time is the worker's, in ms. */
+/** The socket has closed, the desktop has been silent for too long, or nothing listens at the page's address. */
+export type Trouble = 'closed' | 'silent' | 'refused'
+
+/** It has a message or a trouble. The time is the worker's, in ms. */
 export interface Arrival {
   at: number
   message?: Message
+  trouble?: Trouble
 }
 
-export type Order = 'open' | 'more' | Edit
+export type Order = 'reconnect' | 'more' | Edit

@@ -26,17 +26,3 @@ export function difference(from, to) {
 export function apply(text, { start, end, insert }) {
   return text.slice(0, start) + insert + text.slice(end)
 }
-
-/**
- * Returns a text with both sides' changes to base. Where they overlap, both insertions are kept.
- * @param {string} base
- * @param {string} ours
- * @param {string} theirs
- */
-export function merge(base, ours, theirs) {
-  if (ours === base || ours === theirs) return theirs
-  if (theirs === base) return ours
-  const [first, second] = [difference(base, ours), difference(base, theirs)].sort((a, b) => a.start - b.start)
-  const between = base.slice(first.end, second.start)
-  return base.slice(0, first.start) + first.insert + between + second.insert + base.slice(Math.max(first.end, second.end))
-}

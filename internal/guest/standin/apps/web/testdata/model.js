@@ -1,0 +1,102 @@
+// @ts-check
+// Runs the page's Notes against a model of two desktops, under a seeded draw of typing, delays, saves, reboots and changes of desktop.
+
+import { Notes } from '../page/notes.js'
+
+/** @typedef {import('../page/protocol').Edit} Edit */
+/** @typedef {import('../page/protocol').Message} Message */
+
+/** It does what viewer.go and notes.go do. Texts are ASCII, so that characters are bytes. */
+class Desktop {
+  now = { revision: 0, text: '' }
+  disk = this.now
+  /** Every text that a tab of this desktop has shown. */
+  shown = new Set([''])
+
+  /** @param {string} id */
+  constructor(id) { this.id = id }
+}
+
+class Tab {
+  area = Object.assign(document.createElement('textarea'), { disabled: true })
+  /** @type {Edit[]} */
+  up = []
+  /** @type {Message[]} */
+  down = []
+  /** The revision that the desktop last sent it. */
+  told = -1
+  notes = new Notes(this.area, edit => this.up.push(edit))
+
+  /** @param {Desktop} home */
+  constructor(home) {
+    this.home = this.reached = home
+    this.settle()
+  }
+
+  /** @param {Desktop} desktop */
+  reconnect(desktop) {
+    Object.assign(this, { reached: desktop, up: [], down: [], told: -1 })
+    this.notes.disconnected()
+  }
+
+  serve() {
+    const d = this.reached, edit = this.up.shift()
+    if (edit?.base === d.now.revision) {
+      d.now = { revision: edit.base + 1, text: d.now.text.slice(0, edit.at) + edit.insert + d.now.text.slice(edit.at + edit.remove) }
+      if (d !== this.home || !d.shown.has(d.now.text)) throw new Error(`desktop ${d.id} was given a text that none of its tabs had: ${d.now.text}`)
+      this.down.push({ applied: this.told = d.now.revision })
+    }
+    this.down.push({ frame: { number: 0, boot: '', site: '', roundTripMs: 0, saved: d.disk.revision } })
+    if (this.told !== d.now.revision) this.down.push({ part: { ...d.now, desktop: 'same-name', id: d.id, offset: 0, last: true, capacity: 1 << 16 } })
+    this.told = d.now.revision
+  }
+
+  /** Takes the next message, which may not replace typing that the desktop never had. */
+  hear() {
+    const before = this.area.value, { unsent } = this.notes
+    this.notes.hear(this.down.shift() ?? {})
+    if (unsent && this.area.value !== before) throw new Error(`typing was replaced: ${before}`)
+  }
+
+  settle() {
+    do for (this.serve(); this.down.length > 0;) this.hear()
+    while (this.up.length > 0)
+  }
+}
+
+/**
+ * Throws if a desktop is ever given a mixture of texts, or if the tabs do not end up agreeing with it.
+ * Where only one tab is typed in, that tab's text must be what is saved, with no conflict.
+ * @param {number} seed above zero
+ */
+export function run(seed) {
+  let state = seed
+  /** @param {number} n */
+  const below = n => (state = state * 48271 % 0x7fffffff) % n
+  const home = new Desktop('home'), other = new Desktop('other'), tabs = [new Tab(home), new Tab(home), new Tab(home)]
+  const typists = tabs.slice(0, 1 + seed % 2)
+  let typed = ''
+  for (let step = 0; step < 300; step++) {
+    const tab = tabs[below(tabs.length)], draw = below(100)
+    if (draw < 15) {
+      const { area, notes } = typists[below(typists.length)], at = below(area.value.length + 1)
+      area.setRangeText(`<${step}>`.repeat(below(3) ** 6), at, at + below(3))
+      home.shown.add(typed = area.value)
+      notes.typed()
+    } else if (draw < 40) tab.serve()
+    else if (draw < 88) tab.hear()
+    else if (draw < 92) home.disk = home.now
+    else if (draw < 95) tab.reconnect(below(2) ? home : other)
+    else if (draw < 97) {
+      home.now = home.disk
+      for (const t of tabs) t.reconnect(home)
+    } else if (tab.notes.conflict !== undefined && typists.length > 1) tab.notes.takeTheirs()
+  }
+  for (const tab of tabs) if (tab.reached !== home) tab.reconnect(home)
+  for (const tab of [...tabs, ...tabs]) tab.settle()
+  for (const { area, notes } of tabs) {
+    if ((notes.conflict ?? area.value) !== home.now.text) throw new Error(`a tab shows ${area.value}, and its desktop has ${home.now.text}`)
+    if (typists.length === 1 && area.value !== home.now.text) throw new Error('one typist caused a conflict')
+  }
+  if (typists.length === 1 && home.now.text !== typed) throw new Error(`${typed} was typed, and the desktop has ${home.now.text}`)
+}

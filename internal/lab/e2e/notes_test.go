@@ -1,0 +1,137 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+func TestTheNotesPageNeverMixesTextsUnderRandomFaults(t *testing.T) {
+	source := httptest.NewServer(http.FileServer(http.Dir("../../guest/standin/apps/web")))
+	defer source.Close()
+	b := emptyWorld(t).openTab(startChromium(t), source.URL)
+	for seed := 1; seed <= 1000; seed++ {
+		_, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf("import('/testdata/model.js').then(m => m.run(%d) ?? true)", seed), chromedp.EvalAwaitPromise))
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestTheNotesPageThroughOutages(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true})
+	browser := startChromium(t)
+	// serve gives a user a desktop of her own name, and connects to it.
+	serve := func(w *world, name, address string) *connector {
+		w.must("desktop", "create", name, "--user", name, "--image", "base", "--site", string(north), "--memory", "8MiB", "--workload", w.write("quiet.toml", []byte("dirty_mib_s = 1\nhot_mib = 1\noverlay_mib = 1\n")))
+		user, _ := w.issue(name, desk)
+		return user.connect(name, "--service", "web", "--follow=false", "--interval", "1s", "--listen", address)
+	}
+	open := func(c *connector) tab {
+		b := c.openTab(browser, "http://"+c.address)
+		b.shows("status", "Saved")
+		return b
+	}
+	// warns checks that the page soon stops saying that the desktop runs, and says why.
+	warns := func(b tab, why string) {
+		began := time.Now()
+		b.has("#trouble", why)
+		b.t.Log("the page said so after", time.Since(began))
+		require.Less(b.t, time.Since(began), 3*time.Second)
+		b.shows("presence", "LAST SEEN AT")
+	}
+
+	w.each("sends nothing to another desktop at its address", func(w *world) {
+		first := serve(w, "ann", "127.0.0.1:0")
+		b := open(first)
+		b.do(chromedp.KeyEvent("ann's"))
+		b.shows("status", "Saved")
+		w.must("token", "revoke", "ann")
+		warns(b, "token has expired or been revoked")
+		first.quits("token")
+		b.do(chromedp.KeyEvent(" secret"))
+		second := serve(w, "bob", first.address)
+		b.has("#trouble", "another desktop, bob,.*kept in this tab")
+		b.screenshot("stranger")
+		require.Empty(w.t, open(second).text(w.t, "notes"))
+		require.Equal(w.t, "ann's secret", b.text(w.t, "notes"))
+	})
+
+	w.each("sends nothing to a new desktop of the same name", func(w *world) {
+		first := serve(w, "cy", "127.0.0.1:0")
+		b := open(first)
+		w.must("desktop", "delete", "cy", "--keep", "0")
+		first.quits("deleted")
+		b.do(chromedp.KeyEvent("for the old one"))
+		second := serve(w, "cy", first.address)
+		b.has("#trouble", "another desktop")
+		require.Empty(w.t, open(second).text(w.t, "notes"))
+	})
+
+	w.each("keeps text typed through reboots, with an idle tab open", func(w *world) {
+		c := serve(w, "di", "127.0.0.1:0")
+		idle, b := open(c), open(c)
+		more, stop := b.keepTyping()
+		for range 3 {
+			more()
+			w.must("desktop", "stop", "di")
+			more()
+			w.must("desktop", "start", "di")
+			b.has("#status", "^Sav")
+		}
+		text := stop()
+		b.shows("status", "Saved")
+		for _, b := range []tab{b, idle, open(c)} {
+			b.shows("notes", text)
+		}
+	})
+
+	w.each("asks which text to keep when two tabs were edited apart", func(w *world) {
+		c := serve(w, "ed", "127.0.0.1:0")
+		first, second := open(c), open(c)
+		first.do(chromedp.KeyEvent("🚆"))
+		second.shows("notes", "🚆")
+		first.shows("status", "Saved")
+		w.must("desktop", "stop", "ed")
+		warns(first, "stopped or out of reach")
+		first.screenshot("stopped")
+		first.do(chromedp.KeyEvent("🚇 after"))
+		second.do(chromedp.KeyEvent(kb.Home + "before 🚉"))
+		w.must("desktop", "start", "ed")
+		for _, b := range []tab{first, second} {
+			b.has("#status", "^Saved|other notes")
+		}
+		if first.text(w.t, "status") != "Saved" {
+			first, second = second, first
+		}
+		won, lost := first.text(w.t, "notes"), second.text(w.t, "notes")
+		require.ElementsMatch(w.t, []string{"🚆🚇 after", "before 🚉🚆"}, []string{won, lost})
+		second.shows("theirs", won)
+		second.screenshot("conflict")
+		second.press("#keep-ours", kb.Enter)
+		for _, b := range []tab{first, second, open(c)} {
+			b.shows("notes", lost)
+			b.shows("status", "Saved")
+		}
+	})
+
+	w.each("says when its desktop is out of reach", func(w *world) {
+		b := open(serve(w, "flo", "127.0.0.1:0"))
+		wake := w.hit(w.Pause, w.Nodes(north)...)
+		warns(b, "stopped or out of reach")
+		b.do(chromedp.KeyEvent("meanwhile"))
+		b.shows("status", "Not saved: no connection")
+		wake()
+		b.shows("status", "Saved")
+		b.shows("presence", "RUNNING AT")
+		b.shows("trouble", "")
+	})
+}
