@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} has no quorum, so its desktops are held. Bring its nodes back, or run 'driftdesk site recover'."
+          summary: "{{ $labels.site }} has no quorum, so its desktops are held. Check its nodes and its network, and run 'driftdesk status'."
       - alert: DriftdeskNodeDown
         expr: sum by (site) (driftdesk_site_nodes{health=~"down|sick|gone"}) > 0
         for: 5m

@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
             exp_annotations:
-              summary: "a has no quorum, so its desktops are held. Bring its nodes back, or run 'driftdesk site recover'."
+              summary: "a has no quorum, so its desktops are held. Check its nodes and its network, and run 'driftdesk status'."
   - name: a move may wait while moves are paused
     interval: 1m
     input_series:

@@ -44,7 +44,7 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 		return s.observeOther(ctx, site)
 	}
 	answer := &apiv1.ObserveSiteResponse{Site: &apiv1.Site{Name: string(site)}}
-	s.Site.Do(func() { s.survey(answer.GetSite()) })
+	s.survey(ctx, answer.GetSite())
 	var moving, ended []view
 	nodes := []cluster.Node{cluster.Node(answer.GetSite().GetLeader())}
 	for _, v := range s.residentViews(func(d *ledger.Desktop) bool { return len(d.Moves) > 0 }) {

@@ -31,7 +31,7 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, error) {
 	if site == s.self.Site() {
 		status := &apiv1.Site{Name: string(site)}
-		s.Site.Do(func() { s.survey(status) })
+		s.survey(ctx, status)
 		return status, nil
 	}
 	leaderless := make(chan *apiv1.Site, len(s.Roster.Nodes(site)))

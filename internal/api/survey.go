@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,17 +15,25 @@ import (
 // stuckAfter outlasts the settling of an attempt, and the reading of a failover's replicas.
 const stuckAfter = 3 * time.Second
 
-// survey fills in this site's status. It is called on the loop.
-func (s *server) survey(status *apiv1.Site) {
+// survey fills in this site's status.
+func (s *server) survey(ctx context.Context, status *apiv1.Site) {
+	silent := s.probeSilence(ctx)
+	s.Site.Do(func() { s.surveyLedger(status, silent) })
+	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
+}
+
+// surveyLedger is called on the loop.
+func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	agent, state := s.Site.Agent, s.Site.Agent.State()
 	alarm := func(format string, args ...any) { status.Alarms = append(status.Alarms, fmt.Sprintf(format, args...)) }
+	goOn := fmt.Sprintf("to go on without, run 'driftdesk site recover %s'", s.self)
 	switch awaited := agent.Awaited(); {
 	case agent.Current():
 		status.Leader = string(agent.Leader())
 	case len(awaited) > 0:
-		alarm("%s has restarted, and its ledger waits to hear from %s; to go on without, run 'driftdesk site recover %[1]s'", s.self, enumerate(awaited))
+		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
 	default:
-		alarm("%s is not in touch with a majority of its site, so these figures may be old; if the other nodes will not return, run 'driftdesk site recover %[1]s'", s.self)
+		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.advice(s.Roster.Nodes(s.self.Site()), goOn))
 	}
 	if err := agent.DiskError(); err != nil {
 		alarm("%s cannot write to its disk: %v", s.self, err)
@@ -50,7 +59,7 @@ func (s *server) survey(status *apiv1.Site) {
 	surveyOrders(state, status)
 	troubles := findings{}
 	for _, d := range state.Desktops {
-		if trouble := stuckOn(state, d); trouble != "" && agent.Unsettled(d.Name) > stuckAfter {
+		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > stuckAfter {
 			troubles.add(trouble, d.Name)
 		}
 		if d.Presence != ledger.Resident {
@@ -63,8 +72,11 @@ func (s *server) survey(status *apiv1.Site) {
 			status.Moves++
 		}
 		if d.Rotten() {
-			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait "+
-				"(bring back any node that is away, or to give that block up, run 'driftdesk site recover %s')", state.Site), d.Name)
+			advice := fmt.Sprintf("to give that block up, run 'driftdesk site recover %s'", state.Site)
+			if away := silentAmong(state, d.Replicas); len(away) > 0 {
+				advice = silent.advice(away, advice)
+			}
+			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
 		}
 		if d.Crowded && d.Heir == "" {
 			troubles.add("a failover waits for a node that has the memory", d.Name)
@@ -102,23 +114,25 @@ var ailments = map[ledger.Health]string{
 }
 
 // stuckOn says what a desktop's attempt or failover waits for, if it has one.
-func stuckOn(state *ledger.State, d *ledger.Desktop) string {
+func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	switch a := d.Attempt; {
 	case a.Inbound():
-		if silent := silentAmong(state, a.Replicas); len(silent) > 0 {
-			return fmt.Sprintf("a cutover waits for the word of %s (for a node that will not return, run 'driftdesk site declare-lost NODE')", enumerate(silent))
+		if away := silentAmong(state, a.Replicas); len(away) > 0 {
+			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
 	case a != nil:
-		return fmt.Sprintf("a cutover waits for the verdict of site %s (if it will not return, run 'driftdesk site declare-lost %[1]s')", a.To.Site())
+		return fmt.Sprintf("a cutover waits for the verdict of site %s (check the network first, since a fault there heals without loss; "+
+			"only if the site is gone for good, run 'driftdesk site declare-lost %[1]s')", a.To.Site())
 	case !d.Recovering():
 		return ""
 	}
 	cause := "no replicas that can be read are sure to hold every acknowledged write"
-	if silent := silentAmong(state, d.Replicas); len(silent) > 0 {
-		cause = "it needs the disk of " + enumerate(silent)
+	advice := fmt.Sprintf("to boot from the best disk that is left, run 'driftdesk site recover %s'", state.Site)
+	if away := silentAmong(state, d.Replicas); len(away) > 0 {
+		cause, advice = "it needs the disk of "+enumerate(away), silent.advice(away, advice)
 	}
-	return fmt.Sprintf("a failover is stuck because %s (to boot from the best disk that is left, run 'driftdesk site recover %s')", cause, state.Site)
+	return fmt.Sprintf("a failover is stuck because %s (%s)", cause, advice)
 }
 
 // silentAmong returns the members' nodes that are not up and may yet be, sorted.

@@ -81,6 +81,9 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err
 		return err
 	}
 	defer n.witness.close()
+	if err := n.loadAddresses(ctx); err != nil {
+		return err
+	}
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -158,6 +161,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.mail.transport.Run(ctx) })
 	g.Go(func() error { return n.mail.members.Run(ctx) })
 	g.Go(func() error { return n.followRoster(ctx) })
+	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })

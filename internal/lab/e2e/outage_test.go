@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,13 @@ func TestALANOutageRebootsNobody(t *testing.T) {
 	for _, node := range w.Nodes(north) {
 		ports = append(ports, w.hit(w.links().IsolateNode, node))
 	}
+	w.eventually(func(c *assert.CollectT) {
+		answer, err := w.Client("north/1").Status(w.soon(), &apiv1.StatusRequest{Site: string(north)})
+		require.NoError(c, err)
+		alarms := strings.Join(answer.GetSites()[0].GetAlarms(), "\n")
+		assert.Contains(c, alarms, "nothing answers from north/2 and north/3")
+		require.NotContains(t, alarms, "site recover", "a network fault heals without loss")
+	})
 	// The last port comes back long after failover_after has passed, but not so long after the quorum has.
 	ports[0].after(2 * options.FailoverAfter)
 	ports[1].after(options.FailoverAfter)

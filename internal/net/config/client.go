@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
 // A Client is all that an operator needs to call the API. Its file refers to no
@@ -23,7 +24,7 @@ type Client struct {
 
 // Dial connects to a node's address, by TCP or UDP.
 func (c Client) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, network, cmp.Or(c.Via[address], address))
+	return resolve.System.Dial(ctx, network, cmp.Or(c.Via[address], address))
 }
 
 // LoadClient reads a client's settings.

@@ -96,10 +96,6 @@ func (t *Transport) Burst(ctx context.Context, to cluster.Node, payload []byte, 
 }
 
 func (t *Transport) burst(ctx context.Context, to *peer, payload []byte, s schedule) error {
-	address, err := to.udpAddress(ctx)
-	if err != nil {
-		return err
-	}
 	parity := sync.OnceValues(func() ([][]byte, error) { return s.parityShards(payload) })
 	var encoder sync.WaitGroup
 	defer encoder.Wait()
@@ -115,9 +111,9 @@ func (t *Transport) burst(ctx context.Context, to *peer, payload []byte, s sched
 		} else {
 			return err
 		}
-		_, err := t.udp.WriteToUDPAddrPort(to.sealer.seal(kindShard, message, i, prefix, shard), address)
-		return err
+		return t.writePacket(ctx, to, to.sealer.seal(kindShard, message, i, prefix, shard))
 	}
+	var err error
 	select {
 	case to.turn <- struct{}{}:
 		err = pace(ctx, 0, s.prompt, s.promptGap, send)

@@ -72,12 +72,11 @@ func (t *Transport) relays(to *peer) (relays []*peer) {
 }
 
 func (t *Transport) writePackets(to *peer, packets [][]byte) {
-	address, err := to.udpAddress(t.ctx)
-	for i := 0; err == nil && i < len(packets); i++ {
-		_, err = t.udp.WriteToUDPAddrPort(packets[i], address)
-	}
-	if err != nil {
-		t.warn("cannot send datagrams", "to", to.Node, "error", err)
+	for _, packet := range packets {
+		if err := t.writePacket(t.ctx, to, packet); err != nil {
+			t.warn("cannot send datagrams", "to", to.Node, "error", err)
+			return
+		}
 	}
 }
 
@@ -146,6 +145,11 @@ func (t *Transport) receivePacket(r *reassembler, source netip.AddrPort, packet 
 			return nil
 		}
 		return t.forward(body)
+	case kindAnswer:
+		if len(body) == answerSize && from.replays.admit(h.message) {
+			from.route.answered(runID(body))
+		}
+		return nil
 	default:
 		return fmt.Errorf("%s sent a packet of unknown kind %d", from.Node, h.kind)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -90,12 +89,12 @@ func TestDatagramsOutliveARestart(t *testing.T) {
 func TestRelaysCarryWhatTheDirectPathLoses(t *testing.T) {
 	bed := newTestbed(t, "a", "b", "c", "d")
 	for name := range bed.nodes {
-		bed.start(name)
+		if name != "a/1" {
+			bed.start(name)
+		}
 	}
-	a, b, void := bed.nodes["a/1"], bed.nodes["b/1"], newTestbed(t, "void").nodes["void/1"]
-	direct, err := a.peer("b/1")
-	require.NoError(t, err)
-	direct.resolved.Store(&resolution{void.socket.LocalAddr().(*net.UDPAddr).AddrPort(), time.Now().Add(time.Hour)})
+	b := bed.nodes["b/1"]
+	a := bed.start("a/1", bed.knowAs("b/1", netip.MustParseAddrPort(b.contact.Address).Addr().Next())) // where nothing listens
 
 	for i := range 20 {
 		payload := randomBytes(i * 500)

@@ -5,14 +5,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
 // A knock's body is a number of 12 bytes and any padding. Its answer goes to wherever it came from,
@@ -34,12 +35,12 @@ func Knock(ctx context.Context, identity *pki.Identity, to cluster.Contact, full
 	if err != nil {
 		return 0, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "udp", to.Address)
+	conn, err := resolve.System.Dial(ctx, "udp", to.Address)
 	if err != nil {
 		return 0, err
 	}
 	defer conn.Close()
-	_ = control(conn.(*net.UDPConn), func(fd int) error { // one of the two suits the socket
+	_ = control(conn.(syscall.Conn), func(fd int) error { // one of the two suits the socket
 		return errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO), unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1))
 	})
 	padding := make([]byte, answerSize-len(s.run))

@@ -144,7 +144,7 @@ func stuck(info *unix.TCPInfo, acked uint64) bool {
 func (l *orderedLane) peerAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, laneDialTimeout)
 	defer cancel()
-	conn, err := connect(ctx, l.peer.Address, laneRedial)
+	conn, err := l.t.connect(ctx, l.peer.Address, laneRedial)
 	if err == nil {
 		conn.Close()
 	}

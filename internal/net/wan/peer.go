@@ -1,12 +1,8 @@
 package wan
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"net/netip"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-const (
-	datagramQueueBytes = 2 * MaxPayload
-	addressLifetime    = time.Minute
-)
+const datagramQueueBytes = 2 * MaxPayload
 
 // A peer is the state kept for another node, from the first traffic with it.
 type peer struct {
@@ -33,12 +26,7 @@ type peer struct {
 	version   atomic.Int32 // that it was last heard to speak, or zero
 	refused   atomic.Int64 // when it was last refused for that, as a clock.Time
 	relayTurn atomic.Uint32
-	resolved  atomic.Pointer[resolution]
-}
-
-type resolution struct {
-	address netip.AddrPort
-	expires time.Time
+	route     route
 }
 
 // peer returns a node that is in the roster now.
@@ -75,26 +63,4 @@ func (t *Transport) peerAt(contact cluster.Contact) (*peer, error) {
 	}
 	t.peers[contact.Node] = p
 	return p, nil
-}
-
-// udpAddress returns where the peer's packets go. For a host name, that may take a lookup.
-func (p *peer) udpAddress(ctx context.Context) (netip.AddrPort, error) {
-	if r := p.resolved.Load(); r != nil && time.Now().Before(r.expires) {
-		return r.address, nil
-	}
-	host, port, err := net.SplitHostPort(p.Address)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	number, err := strconv.ParseUint(port, 10, 16)
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("address %s: %w", p.Address, err)
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	address := netip.AddrPortFrom(ips[0].Unmap(), uint16(number))
-	p.resolved.Store(&resolution{address, time.Now().Add(addressLifetime)})
-	return address, nil
 }

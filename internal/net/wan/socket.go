@@ -86,7 +86,7 @@ func control(socket syscall.Conn, f func(fd int) error) error {
 
 // connect opens a TCP connection. The kernel waits a second or more to repeat a lost SYN, so connect
 // starts another attempt after each interval. The first to succeed or fail decides, and ctx must end in time.
-func connect(ctx context.Context, address string, interval time.Duration) (*net.TCPConn, error) {
+func (t *Transport) connect(ctx context.Context, address string, interval time.Duration) (*net.TCPConn, error) {
 	type result struct {
 		conn net.Conn
 		err  error
@@ -99,7 +99,7 @@ func connect(ctx context.Context, address string, interval time.Duration) (*net.
 	defer close(decided)
 	for {
 		attempts.Go(func() {
-			conn, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", address)
+			conn, err := t.names.DialWith(ctx, &net.Dialer{KeepAliveConfig: keepAlive}, "tcp", address)
 			select {
 			case results <- result{conn, err}:
 			case <-decided:

@@ -69,7 +69,7 @@ func (c *Conn) limitUnsent() error {
 }
 
 func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
-	tcp, err := connect(ctx, to.Address, redial)
+	tcp, err := t.connect(ctx, to.Address, redial)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
 	}

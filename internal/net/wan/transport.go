@@ -22,6 +22,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
 const (
@@ -68,8 +69,9 @@ type Transport struct {
 	self     cluster.Node
 	tcp      *net.TCPListener
 	udp      *net.UDPConn
-	version  int           // Version, but for tests
-	silence  time.Duration // see maxSilence
+	names    *resolve.Resolver // resolve.System, but for tests
+	version  int               // Version, but for tests
+	silence  time.Duration     // see maxSilence
 	warnings rate.Sometimes
 
 	ctx     context.Context // ends when Run stops
@@ -100,7 +102,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 		return nil, fmt.Errorf("the roster does not list %s with the datagram key of its identity", self)
 	}
 	t := &Transport{
-		config: config, self: self, tcp: tcp, udp: udp, version: Version, silence: maxSilence,
+		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence,
 		warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		peers:    map[cluster.Node]*peer{},
 		handlers: map[string]handler{},

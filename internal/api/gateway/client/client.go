@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/resolve"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -50,7 +51,7 @@ type Config struct {
 	// Site is where to enter at first. If it is empty, that is the site that answers first.
 	Site cluster.Site
 
-	// Dial opens UDP sockets. If it is nil, the system's dialer does.
+	// Dial opens UDP sockets. If it is nil, resolve.System does.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
@@ -89,7 +90,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("the token is %d bytes long, and a gateway takes at most %d", len(cfg.Token), access.MaxToken)
 	}
 	if cfg.Dial == nil {
-		cfg.Dial = new(net.Dialer).DialContext
+		cfg.Dial = resolve.System.Dial
 	}
 	listed, err := cfg.API.ListGateways(ctx, &apiv1.ListGatewaysRequest{Name: cfg.Desktop})
 	if err != nil {

@@ -111,7 +111,7 @@ func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func())
 	l := &link{node: cluster.Node(g.GetNode()), patience: leastPatience}
 	return l, c.dial(ctx, g, func(socket net.Conn) error {
 		l.socket = socket
-		if udp, ok := socket.(*net.UDPConn); ok {
+		if udp, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
 			if err := udp.SetReadBuffer(socketBuffer); err != nil {
 				return err
 			}
