@@ -74,3 +74,17 @@ truncation only on reaching the lost cluster, so the tables are walked once at t
 the fuzzer then crashed the library with a snapshot table at an offset above 2^63, and that offset is now checked too.
 
 A raw file has no length of its own. It is refused as truncated only if its MBR or GPT describes a larger disk.
+
+## Files that are no disk
+
+A tar archive, a fixed VHD, a bzip2 at level 1 and a web page all imported as raw disks, in place of a good image. The check was a list of five exact signatures.
+A raw disk has no signature of its own, so there were three ways:
+
+| Way | Outcome |
+|---|---|
+| Accept only a partition table or a known file system | Refuses blank disks, encrypted ones and the stand-in's own images |
+| Refuse every type that `mimetype` knows | Tried for files that are not whole sectors. The property test at once found four bytes that were "an icon", which is not the true reason |
+| Refuse long signatures, and doubt the rest by size | Chosen. Any other file is whole sectors once in 512 times, so an odd size with no known layout may be imported, but replaces nothing |
+
+Compressed clusters under 32 KiB were called damaged because the library reads a cluster with one `Read`, and `flate` returns `io.EOF` along with the last bytes of a stream
+that fits its window. The same call would have returned a short cluster without complaint. Both decompressors now fill the buffer or fail.

@@ -18,7 +18,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
-	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 )
 
@@ -96,7 +95,7 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 		Example: "  driftdesk desktop import alice alice.qcow2 --on debian --guest qemu --memory 2GiB --user alice",
 		Args:    takes("NAME", "FILE"),
 	}
-	parent := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as")
+	parent, open := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as"), diskFileFlag(cmd)
 	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), guestFlags(cmd, "off"), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (err error) {
 		ctx, id := cmd.Context(), client.NewID()
@@ -111,7 +110,7 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 		if err := cluster.CheckName(*user); err != nil && *user != "" {
 			return exitf(exitUsage, "--user: %w", err)
 		}
-		source, err := image.OpenSource(args[1])
+		source, err := open(args[1])
 		if err != nil {
 			return err
 		}

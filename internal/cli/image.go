@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,7 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
-	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func newImageCommand() *cobra.Command {
@@ -35,21 +36,29 @@ from the parent. Other sites fetch layers when a desktop needs them.`,
 		Args: takes("FILE"),
 	}
 	name, site, output := nameFlag(cmd), siteChoice(cmd), jsonFlag(cmd)
-	parent := cmd.Flags().String("on", "", "the `PARENT` image to stack the new layer on")
+	parent, open := cmd.Flags().String("on", "", "the `PARENT` image to stack the new layer on"), diskFileFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		source, err := image.OpenSource(args[0])
+		source, err := open(args[0])
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		api, _, err = api.At(cmd.Context(), *site)
+		api, node, err := api.At(cmd.Context(), *site)
 		if err != nil {
 			return err
+		}
+		old, err := findImage(cmd.Context(), api, string(node.Site()), *name)
+		if err != nil {
+			return err
+		}
+		if old != nil && source.Doubt() != "" {
+			return exitf(exitRefused, "image %s is not replaced by a file that may not be a disk (%s)", *name, forceRaw)
 		}
 		imported, err := api.Import(cmd.Context(), *name, *parent, source)
 		if err != nil {
 			return err
 		}
+		sayReplaced(cmd, old, imported)
 		return output(imported, func(w io.Writer) { printImage(w, imported) })
 	})
 }
@@ -78,10 +87,15 @@ A layer is given by its whole SHA-256, which 'image list --json' prints.`,
 		if err != nil {
 			return err
 		}
+		old, err := findImage(cmd.Context(), api, site, *name)
+		if err != nil {
+			return err
+		}
 		answer, err := api.StackImage(cmd.Context(), &apiv1.StackImageRequest{Name: *name, Site: site, Layers: layers})
 		if err != nil {
 			return err
 		}
+		sayReplaced(cmd, old, answer.GetImage())
 		return output(answer.GetImage(), func(w io.Writer) { printImage(w, answer.GetImage()) })
 	})
 }
@@ -96,6 +110,28 @@ func newImageListCommand() *cobra.Command {
 		}
 		return cmp.Or(output(list, func(w io.Writer) { printImages(w, list.GetImages()) }), incomplete(list.GetUnreachableSites()))
 	})
+}
+
+// findImage returns the image that has a name at a site, or nil.
+func findImage(ctx context.Context, api *client.Client, site, name string) (*apiv1.Image, error) {
+	list, err := api.ListImages(ctx, &apiv1.ListImagesRequest{Site: site})
+	for _, image := range list.GetImages() {
+		if image.GetName() == name {
+			return image, nil
+		}
+	}
+	return nil, cmp.Or(err, incomplete(list.GetUnreachableSites()))
+}
+
+// sayReplaced tells of an image that has lost its name to another, and how to undo that.
+func sayReplaced(cmd *cobra.Command, old, now *apiv1.Image) {
+	if old != nil && !slices.Equal(old.GetLayers(), now.GetLayers()) {
+		show.Line(cmd.ErrOrStderr(), "this replaces image %s at %s for new desktops; to go back, run 'driftdesk image stack %s --name %[1]s --site %[2]s'",
+			old.GetName(), old.GetSite(), strings.Join(old.GetLayers(), " "))
+	}
+	if old.GetPushed() && !now.GetPushed() {
+		show.Line(cmd.ErrOrStderr(), "image %s is no longer rolled out at %s, and other sites keep the old one: run 'driftdesk image push %[1]s --from %[2]s'", old.GetName(), old.GetSite())
+	}
 }
 
 func nameFlag(cmd *cobra.Command) *string {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io/fs"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +15,23 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
+
+func TestAnImportSaysWhatItReplacesAndKeepsAGoodImageFromAFileThatIsNoDisk(t *testing.T) {
+	w := onLoopback(t)
+	sh, list := w.on("north/1"), w.must("image", "list")
+	page, fragment := w.write("page", []byte("<html>Not found</html>")), w.write("fragment", make([]byte, 5000))
+	require.Contains(t, sh.fails(failed, "image", "import", page, "--name", "base"), "a web page")
+	require.Contains(t, sh.fails(refused, "image", "import", fragment, "--name", "base"), "may not be a disk")
+	require.Equal(t, list, w.must("image", "list"))
+
+	said := sh.run("image", "import", fragment, "--name", "base", "--format", "raw").stderr
+	require.Contains(t, said, "grows from 5000 to 8192 bytes")
+	require.NotEqual(t, list, w.must("image", "list"))
+	undo := regexp.MustCompile(`to go back, run 'driftdesk (.*)'`).FindStringSubmatch(said)
+	require.NotNil(t, undo, said)
+	sh.must(strings.Fields(undo[1])...)
+	require.Equal(t, list, w.must("image", "list"))
+}
 
 func TestADesktopFromImportToDelete(t *testing.T) {
 	w := onLoopback(t)

@@ -46,6 +46,8 @@ func TestQcow2FilesGiveTheSameLayerAsRaw(t *testing.T) {
 
 	for _, options := range []string{
 		"-o compat=1.1", "-o compat=0.10", "-o cluster_size=512", "-o cluster_size=2M", "-o preallocation=metadata",
+		"-c -o cluster_size=512", "-c -o cluster_size=4k", "-c -o cluster_size=16k,compat=0.10", "-c -o compression_type=zstd,cluster_size=512",
+		"-c -o compression_type=zstd,cluster_size=8k", "-o lazy_refcounts=on,refcount_bits=1", "-o preallocation=falloc",
 		"-c", "-c -o cluster_size=2M", "-c -o compression_type=zstd", "-c -o compression_type=zstd,cluster_size=2M",
 	} {
 		t.Run(options, func(t *testing.T) {
@@ -70,6 +72,14 @@ func TestFilesThatCannotStandAloneAreRefused(t *testing.T) {
 		"backing file":       {"-f", "qcow2", "-F", "raw", "-b", base},
 		"external data file": {"-f", "qcow2", "-o", "data_file=" + filepath.Join(dir, "data")},
 		"extended L2":        {"-f", "qcow2", "-o", "extended_l2=on"},
+		"a vdi":              {"-f", "vdi"},
+		"a qed":              {"-f", "qed"},
+		"a vhd image":        {"-f", "vpc"},
+		"a fixed vhd":        {"-f", "vpc", "-o", "subformat=fixed"},
+		"a vmdk":             {"-f", "vmdk", "-o", "subformat=streamOptimized"},
+		"descriptor":         {"-f", "vmdk", "-o", "subformat=monolithicFlat"},
+		"a parallels":        {"-f", "parallels"},
+		"qcow version 1":     {"-f", "qcow"},
 		"vhdx":               {"-f", "vhdx"},
 	} {
 		qemuImg(t, slices.Concat([]string{"create"}, options, []string{path, "1M"})...)

@@ -9,5 +9,5 @@ type (
 	Extent = source.Extent
 )
 
-// OpenSource opens a raw or qcow2 file. See [source.Open].
-func OpenSource(path string) (*Source, error) { return source.Open(path) }
+// OpenSource opens a raw or qcow2 file, whichever it is. See [source.Open].
+func OpenSource(path string) (*Source, error) { return source.Open(path, source.Detect) }

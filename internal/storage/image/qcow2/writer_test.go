@@ -32,7 +32,7 @@ func TestWritesInAnyOrderReadBack(t *testing.T) {
 		require.ErrorContains(t, err, "outside")
 		require.NoError(t, w.Finish())
 
-		disk, err := source.Open(path)
+		disk, err := source.Open(path, source.Detect)
 		require.NoError(t, err)
 		defer disk.Close()
 		got := make([]byte, disk.Size())

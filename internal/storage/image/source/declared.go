@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -10,15 +12,47 @@ import (
 
 const (
 	sectorSize = 512
-	headSize   = 4 * sectorSize
+	headSize   = 68 << 10 // reaches btrfs's superblock, the furthest in
 )
+
+// declaredSize returns the least size that a disk's partition table or file system implies, or 0.
+func declaredSize(head []byte) int64 {
+	if size := partitionedSize(head); size > 0 { // an older file system may have left its superblock in the gap
+		return size
+	}
+	le, be := binary.LittleEndian, binary.BigEndian
+	switch {
+	case len(head) < 4*sectorSize:
+		return 0
+	case has(head, 0, "XFSB"):
+		return product(uint64(be.Uint32(head[4:])), be.Uint64(head[8:]))
+	case has(head, 3, "NTFS    "):
+		return product(uint64(le.Uint16(head[11:])), le.Uint64(head[40:]))
+	case has(head, 3, "EXFAT   "):
+		return product(1<<head[108], le.Uint64(head[72:]))
+	case has(head, 54, "FAT1"), has(head, 82, "FAT32"):
+		return product(uint64(le.Uint16(head[11:])), cmp.Or(uint64(le.Uint16(head[19:])), uint64(le.Uint32(head[32:]))))
+	case len(head) == headSize && has(head, 0x10040, "_BHRfS_M"):
+		return product(1, le.Uint64(head[0x100d1:])) // this device's part
+	}
+	return ext4Size(head)
+}
+
+func product(a, b uint64) int64 {
+	if high, low := bits.Mul64(a, b); high == 0 && low <= math.MaxInt64 {
+		return int64(low)
+	}
+	return math.MaxInt64
+}
+
+func bootable(head []byte) bool { return has(head, 510, "\x55\xaa") }
+
+// laidOut reports whether a file begins as disks do.
+func laidOut(head []byte) bool { return bootable(head) || declaredSize(head) > 0 }
 
 // ext4Size returns the size of an ext2, ext3 or ext4 file system that has a disk to itself, or 0.
 func ext4Size(head []byte) int64 {
 	const superblock, wideCounts, mostShift = 1024, 0x80, 6
-	if len(head) < headSize {
-		return 0
-	}
 	le, super := binary.LittleEndian, head[superblock:]
 	blocks, shift := int64(le.Uint32(super[0x04:])), le.Uint32(super[0x18:])
 	if le.Uint16(super[0x38:]) != 0xef53 || shift > mostShift {
@@ -32,7 +66,7 @@ func ext4Size(head []byte) int64 {
 
 // partitionedSize returns the least size that a disk's partition table implies, or 0 if it has none.
 func partitionedSize(head []byte) int64 {
-	if len(head) < 2*sectorSize || string(head[510:512]) != "\x55\xaa" {
+	if len(head) < 2*sectorSize || !bootable(head) {
 		return 0
 	}
 	le := binary.LittleEndian

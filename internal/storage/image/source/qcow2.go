@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize/english"
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 	"github.com/lima-vm/go-qcow2reader/image/qcow2"
+	"github.com/lima-vm/go-qcow2reader/log"
 
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
 )
@@ -23,42 +26,64 @@ const (
 // offsetMask takes the place in the file from an L1 entry, or from the L2 entry of a plain cluster.
 const offsetMask = 0x00fffffffffffe00
 
-var errTruncated = errors.New("the qcow2 image is truncated")
+// The flags of an L2 entry.
+const compressedFlag, zerosFlag = 1 << 62, 1
+
+var (
+	errTruncated = errors.New("the qcow2 image is truncated")
+	errMisplaced = errors.New("the qcow2 image is damaged: a table points into the middle of a cluster")
+)
 
 func init() {
+	qcow2.SetDecompressor(qcow2.CompressionTypeZlib, func(r io.Reader) (io.ReadCloser, error) { return filler{flate.NewReader(r)}, nil })
 	qcow2.SetDecompressor(qcow2.CompressionTypeZstd, func(r io.Reader) (io.ReadCloser, error) {
 		d, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(8<<20))
 		if err != nil {
 			return nil, err
 		}
-		return d.IOReadCloser(), nil
+		return filler{d.IOReadCloser()}, nil
 	})
+	log.SetWarnFunc(nil) // it would print about parts of the file that hold none of the disk
 }
 
-type qcow2Disk struct{ *qcow2.Qcow2 }
+// A filler fills the buffer or fails. The library reads a compressed cluster with one Read,
+// and takes an io.EOF that comes with the cluster's last bytes for damage.
+type filler struct{ io.ReadCloser }
 
-func openQcow2(file *io.SectionReader) (disk, error) {
+func (f filler) Read(p []byte) (int, error) { return io.ReadFull(f.ReadCloser, p) }
+
+type qcow2Disk struct {
+	*qcow2.Qcow2
+	l1 []uint64
+}
+
+func (s *Source) openQcow2(file *io.SectionReader) error {
 	var header struct {
 		qcow2.HeaderFieldsV2
 		qcow2.HeaderFieldsV3 // meaningless in version 2
 	}
 	if err := readAt(file, 0, &header); err != nil {
-		return nil, err
+		return err
 	}
 	if header.Version < 3 {
 		header.HeaderFieldsV3 = qcow2.HeaderFieldsV3{}
 	}
 	if err := checkHeader(&header.HeaderFieldsV2, header.IncompatibleFeatures); err != nil {
-		return nil, err
+		return err
 	}
-	if err := checkTables(file, &header.HeaderFieldsV2); err != nil {
-		return nil, err
+	tables, err := checkTables(file, &header.HeaderFieldsV2)
+	if err != nil {
+		return err
 	}
 	image, err := qcow2.Open(file, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return qcow2Disk{image}, image.Readable()
+	if n := header.NbSnapshots; n > 0 {
+		s.changes = append(s.changes, fmt.Sprintf("only the disk's current state is imported, and not its %s", english.Plural(int(n), "snapshot", "")))
+	}
+	s.disk = qcow2Disk{image, tables}
+	return image.Readable()
 }
 
 // checkHeader runs before the library sees the file, because that opens any
@@ -69,6 +94,10 @@ func checkHeader(h *qcow2.HeaderFieldsV2, features qcow2.IncompatibleFeatures) e
 		return fmt.Errorf("qcow version %d cannot be read: convert the image with qemu-img convert", h.Version)
 	case h.BackingFileOffset != 0:
 		return errors.New("the qcow2 image has a backing file: flatten it with qemu-img convert")
+	case h.CryptMethod != qcow2.CryptMethodNone:
+		return errors.New("the qcow2 image uses encryption: decrypt it with qemu-img convert")
+	case features&(1<<qcow2.IncompatibleFeaturesExternalDataFileBit) != 0:
+		return errors.New("the qcow2 image has an external data file: join the two with qemu-img convert")
 	case features&(1<<qcow2.IncompatibleFeaturesCorruptBit) != 0:
 		return errors.New("the qcow2 image is marked corrupt: mend it with qemu-img check -r all")
 	case features&(1<<qcow2.IncompatibleFeaturesExtendedL2EntriesBit) != 0:
@@ -85,42 +114,51 @@ func checkHeader(h *qcow2.HeaderFieldsV2, features qcow2.IncompatibleFeatures) e
 	return nil
 }
 
-// checkTables finds truncation without reading any data: every cluster must lie within the file.
-func checkTables(file *io.SectionReader, h *qcow2.HeaderFieldsV2) error {
+// checkTables finds truncation without reading any data: every cluster must lie within the file. It returns the L1 table.
+func checkTables(file *io.SectionReader, h *qcow2.HeaderFieldsV2) ([]uint64, error) {
 	if h.NbSnapshots > 0 && h.SnapshotsOffset >= uint64(file.Size()) {
-		return fmt.Errorf("%w: its snapshots lie past the end of the file", errTruncated)
+		return nil, fmt.Errorf("%w: its snapshots lie past the end of the file", errTruncated)
+	}
+	within := uint64(1)<<h.ClusterBits - 1
+	if h.L1TableOffset&within != 0 {
+		return nil, errMisplaced
 	}
 	l1, l2 := make([]uint64, h.L1Size), make([]uint64, 1<<h.ClusterBits/8)
 	if err := readAt(file, h.L1TableOffset, l1); err != nil {
-		return err
+		return nil, err
 	}
 	for i, table := range l1 {
 		if table&offsetMask == 0 {
 			continue
 		}
+		if table&offsetMask&within != 0 {
+			return nil, errMisplaced
+		}
 		if err := readAt(file, table&offsetMask, l2); err != nil {
-			return err
+			return nil, err
 		}
 		for j, entry := range l2 {
-			start := uint64(i*len(l2)+j) << h.ClusterBits
-			if start < h.Size && clusterEnd(entry, h.ClusterBits, h.Size-start) > uint64(file.Size()) {
-				return fmt.Errorf("%w: the data for offset %d lies past the end of the file", errTruncated, start)
+			switch start := uint64(i*len(l2)+j) << h.ClusterBits; {
+			case start >= h.Size:
+			case entry&compressedFlag == 0 && entry&offsetMask&within != 0:
+				return nil, errMisplaced
+			case clusterEnd(entry, h.ClusterBits, h.Size-start) > uint64(file.Size()):
+				return nil, fmt.Errorf("%w: the data for offset %d lies past the end of the file", errTruncated, start)
 			}
 		}
 	}
-	return nil
+	return l1, nil
 }
 
 // clusterEnd returns how long the file must at least be for an L2 entry, of which at most limit bytes are used.
 func clusterEnd(entry uint64, clusterBits uint32, limit uint64) uint64 {
-	const compressed, zeros = 1 << 62, 1
 	switch {
-	case entry&compressed != 0:
+	case entry&compressedFlag != 0:
 		// The length is in sectors, and the file may end within the last.
 		offsetBits := 70 - clusterBits
-		offset, more := entry&(1<<offsetBits-1), entry&(compressed-1)>>offsetBits
+		offset, more := entry&(1<<offsetBits-1), entry&(compressedFlag-1)>>offsetBits
 		return (offset/sectorSize+more)*sectorSize + 1
-	case entry&zeros != 0 || entry&offsetMask == 0:
+	case entry&zerosFlag != 0 || entry&offsetMask == 0:
 		return 0
 	}
 	return entry&offsetMask + min(1<<clusterBits, limit)
@@ -137,7 +175,12 @@ func readAt(file *io.SectionReader, offset uint64, v any) error {
 func (d qcow2Disk) nextData(offset int64) (start, end int64, err error) {
 	// The library measures extents wrongly unless they start on a cluster.
 	for start = offset >> d.ClusterBits << d.ClusterBits; start < d.Size(); start = end {
-		extent, err := d.Extent(start, d.Size()-start)
+		// It also visits every cluster, so the span of an L2 table that does not exist is skipped here.
+		tableBits := 2*d.ClusterBits - 3
+		if end = min((start>>tableBits+1)<<tableBits, d.Size()); d.l1[start>>tableBits]&offsetMask == 0 {
+			continue
+		}
+		extent, err := d.Extent(start, end-start)
 		if err != nil {
 			return 0, 0, err
 		}

@@ -2,14 +2,17 @@
 package source
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
 
+	"github.com/lima-vm/go-qcow2reader/image/qcow2"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
 )
 
 const maxExtent = 1 << 20
@@ -20,10 +23,23 @@ type Extent struct {
 	Data   []byte
 }
 
+// A Format is how a file holds a disk.
+type Format string
+
+// The formats that Open takes.
+const (
+	Detect Format = ""    // qcow2 if it has that header, and otherwise raw, unless it is something else or is truncated
+	Raw    Format = "raw" // whatever the bytes are
+	Qcow2  Format = "qcow2"
+)
+
 // A Source is a raw or qcow2 disk to import.
 type Source struct {
-	file *os.File
-	disk disk
+	file    *os.File
+	opened  os.FileInfo
+	disk    disk
+	changes []string
+	doubt   string
 }
 
 // A disk is the content of a file, in one format.
@@ -34,20 +50,71 @@ type disk interface {
 	nextData(offset int64) (start, end int64, err error)
 }
 
-// Open opens a disk file or a block device, and tells its format by its first bytes.
-// It refuses a file that is truncated, needs another file, or has a format that it cannot read.
-func Open(path string) (*Source, error) {
+// Open opens a disk file or a block device.
+// It refuses a file that is truncated, needs another file, is in use, or has a format that it cannot read.
+func Open(path string, format Format) (*Source, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block the open
 	if err != nil {
 		return nil, err
 	}
-	d, err := openDisk(file)
-	if err != nil {
+	s := &Source{file: file}
+	if err := s.open(format); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &Source{file: file, disk: d}, nil
+	if size := s.disk.Size(); size != s.Size() {
+		s.changes = append(s.changes, fmt.Sprintf("the disk grows from %d to %d bytes, with zeros, to be whole blocks of 4 KiB", size, s.Size()))
+	}
+	return s, nil
 }
+
+func (s *Source) open(format Format) (err error) {
+	if s.opened, err = s.file.Stat(); err != nil {
+		return err
+	}
+	device := s.opened.Mode().Type() == os.ModeDevice
+	if !s.opened.Mode().IsRegular() && !device {
+		return errors.New("an image must be a regular file or a block device")
+	}
+	if writtenByQEMU(s.file) {
+		return errors.New("QEMU has it open for writing: shut that virtual machine down first")
+	}
+	size, err := s.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if err := layer.CheckSize(size); err != nil {
+		return err
+	}
+	content := io.NewSectionReader(s.file, 0, size)
+	head := make([]byte, min(size, headSize))
+	if _, err := content.ReadAt(head, 0); err != nil {
+		return err
+	}
+	s.disk = &rawDisk{content, s.file, device}
+	switch {
+	case format == Raw:
+		return nil
+	case has(head, 0, qcow2.Magic):
+		return s.openQcow2(content)
+	case format == Qcow2:
+		return errors.New("it has no qcow2 header")
+	}
+	return s.checkRaw(head)
+}
+
+// writtenByQEMU looks for the lock by which QEMU's programs tell each other that they may write to an image.
+func writtenByQEMU(file *os.File) bool {
+	const writePermission = 101 // the byte that is locked
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: writePermission, Len: 1}
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
+// Changes says how the disk that is imported differs from the file, in a sentence for each way.
+func (s *Source) Changes() []string { return s.changes }
+
+// Doubt says why the file may not be a disk at all, or is empty.
+func (s *Source) Doubt() string { return s.doubt }
 
 // Size returns the disk's length, rounded up to whole blocks.
 func (s *Source) Size() int64 { return roundUp(s.disk.Size()) }
@@ -59,10 +126,27 @@ func (s *Source) Close() error { return s.file.Close() }
 // An extent's Data is valid only until the next is asked for.
 func (s *Source) Extents() iter.Seq2[Extent, error] {
 	return func(yield func(Extent, error) bool) {
-		if err := s.walk(func(e Extent) bool { return yield(e, nil) }); err != nil {
+		wanted := true
+		err := s.walk(func(e Extent) bool {
+			wanted = yield(e, nil)
+			return wanted
+		})
+		if err == nil && wanted {
+			err = s.checkUnchanged()
+		}
+		if err != nil {
 			yield(Extent{}, fmt.Errorf("%s: %w", s.file.Name(), err))
 		}
 	}
+}
+
+// checkUnchanged finds a file that was being downloaded, or used, while it was read.
+func (s *Source) checkUnchanged() error {
+	now, err := s.file.Stat()
+	if err == nil && (now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime())) {
+		return errors.New("the file changed while it was read: import it once nothing writes to it")
+	}
+	return err
 }
 
 func (s *Source) walk(yield func(Extent) bool) error {

@@ -23,7 +23,7 @@ func writeFile(t testing.TB, data []byte) string {
 
 // content reads a whole disk, and checks what Extents promises on the way.
 func content(t require.TestingT, path string) []byte {
-	s, err := Open(path)
+	s, err := Open(path, Detect)
 	require.NoError(t, err)
 	defer s.Close()
 	disk, next := make([]byte, s.Size()), int64(0)
@@ -76,7 +76,7 @@ func TestRawFilesReadBackRoundedUp(t *testing.T) {
 func TestHolesAreNotRead(t *testing.T) {
 	path := writeFile(t, []byte("data"))
 	require.NoError(t, os.Truncate(path, 1<<40))
-	s, err := Open(path)
+	s, err := Open(path, Detect)
 	require.NoError(t, err)
 	defer s.Close()
 	var total int
@@ -104,7 +104,7 @@ func TestEveryTruncationOfAQcow2IsRefused(t *testing.T) {
 	path := writeFile(t, whole)
 	for size := len(whole) - 1; size >= len(qcow2.Magic); size-- {
 		require.NoError(t, os.Truncate(path, int64(size)))
-		_, err := Open(path)
+		_, err := Open(path, Detect)
 		require.ErrorIs(t, err, errTruncated, "at %d bytes", size)
 	}
 }
@@ -145,7 +145,7 @@ func TestRefusals(t *testing.T) {
 		"describes 5120 bytes":  partitioned(true, 10),
 		"describes 12288 bytes": formatted(3),
 		"unpack it with unxz":   []byte("\xfd7zXZ\x00\x00"),
-		"it is a vmdk image":    []byte("KDMV"),
+		"but a vmdk image":      []byte("KDMV"),
 		"has a backing file":    tinyQcow2(func(h *header) { h.BackingFileOffset = 100 }),
 		"snapshots lie past":    tinyQcow2(func(h *header) { h.NbSnapshots, h.SnapshotsOffset = 1, 1<<63 }),
 		"qcow version 1":        tinyQcow2(func(h *header) { h.Version = 1 }),
@@ -155,14 +155,14 @@ func TestRefusals(t *testing.T) {
 		"do not cover the disk": tinyQcow2(func(h *header) { h.Size = 1 << 30 }),
 	} {
 		path := writeFile(t, file)
-		_, err := Open(path)
+		_, err := Open(path, Detect)
 		require.ErrorContains(t, err, want)
 		require.ErrorContains(t, err, path)
 	}
 	pipe := filepath.Join(t.TempDir(), "pipe")
 	require.NoError(t, unix.Mkfifo(pipe, 0o600))
 	for _, path := range []string{pipe, t.TempDir()} {
-		_, err := Open(path)
+		_, err := Open(path, Detect)
 		require.ErrorContains(t, err, "regular file")
 	}
 }
@@ -172,7 +172,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(tinyQcow2(func(h *qcow2.HeaderFieldsV2) { h.Version = 3 }))
 	f.Add(partitioned(false, 8))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		s, err := Open(writeFile(t, file))
+		s, err := Open(writeFile(t, file), Detect)
 		if err != nil {
 			return
 		}

@@ -1,0 +1,139 @@
+package source
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gabriel-vasile/mimetype"
+)
+
+// A raw disk has no signature, so a file counts as one unless it shows itself to be something else.
+
+// ErrNotRaw is the error of a file that does not look like a raw disk. [Raw] opens it all the same.
+var ErrNotRaw = errors.New("it is not a raw or qcow2 disk")
+
+const (
+	convert = "convert it with qemu-img convert -O qcow2"
+	unpack  = "take the disk out of it first"
+	restore = "restore it to a raw file first"
+)
+
+func compressed(program string) string {
+	return "a compressed file: unpack it with " + program + " first"
+}
+
+// A signature is some bytes at an offset, which counts from the file's end if it is negative.
+type signature struct {
+	offset      int
+	magic, what string
+}
+
+// signatures has the formats that package mimetype does not know.
+var signatures = []signature{
+	{0, "KDMV", "a vmdk image: " + convert},
+	{0, "COWD", "a vmdk image: " + convert},
+	{0, "# Disk DescriptorFile", "a vmdk image's descriptor: " + convert},
+	{0, "vhdxfile", "a vhdx image: " + convert},
+	{0, "conectix", "a vhd image: " + convert},
+	{-512, "conectix", "a fixed vhd image: " + convert + " -f vpc"},
+	{-511, "conectix", "a fixed vhd image: " + convert + " -f vpc"},
+	{64, "\x7f\x10\xda\xbe", "a vdi image: " + convert},
+	{0, "QED\x00", "a qed image: " + convert},
+	{0, "WithoutFreeSpace", "a parallels image: " + convert},
+	{0, "WithouFreSpacExt", "a parallels image: " + convert},
+	{0, "Bochs Virtual HD Image", "a bochs image: " + convert},
+	{0, "#!/bin/sh\n#V2.0 Format", "a cloop image: " + convert},
+	{-512, "koly\x00\x00\x00\x04", "a dmg image: " + convert + " -f dmg"},
+	{0, "shdw\x00\x00\x00\x01", "an asif image: " + restore},
+	{0, "LUKS\xba\xbe", "encrypted with LUKS: decrypt it first"},
+	{0, "age-encryption.org/", "encrypted with age: decrypt it first"},
+	{0, "Salted__", "encrypted with openssl: decrypt it first"},
+	{0, "\x3a\xff\x26\xed", "an Android sparse image: " + restore},
+	{0, "EVF\x09\x0d\x0a\xff\x00", "an EWF image: " + restore},
+	{0, "partclone-image", "a partclone image: " + restore},
+	{0, "\x00ntfsclone-image", "an ntfsclone image: " + restore},
+	{0, "VMA\x00", "a Proxmox backup: " + unpack},
+	{0, "MSWIM\x00\x00\x00", "a wim archive of files"},
+	{0, "QEVM\x00\x00\x00", "a virtual machine's saved memory"},
+	{0, "LibvirtQemud", "a virtual machine's saved memory"},
+	{0x202, "HdrS", "a Linux kernel"},
+	{0, "\x04\x22\x4d\x18", compressed("unlz4")},
+	{0, "\x02\x21\x4c\x18", compressed("unlz4")},
+	{0, "\x89LZO\x00", compressed("lzop -d")},
+	{0, "\x1f\x9d\x90", compressed("uncompress")},
+	{0, "\x5d\x00\x00", compressed("unlzma")},
+}
+
+// certain has the types whose signatures are too long for a disk to begin with one by chance, and their subtypes.
+var certain = map[string]string{
+	"application/gzip":            compressed("gunzip"),
+	"application/x-xz":            compressed("unxz"),
+	"application/zstd":            compressed("unzstd"),
+	"application/x-bzip2":         compressed("bunzip2"),
+	"application/lzip":            compressed("lzip -d"),
+	"application/zip":             compressed("unzip"),
+	"application/x-7z-compressed": compressed("7z x"),
+	"application/vnd.rar":         compressed("unrar x"),
+	"application/x-tar":           "a tar archive, as an .ova or a .box is: " + unpack,
+	"application/x-cpio":          "a cpio archive: " + unpack,
+	"application/x-archive":       "an ar archive: " + unpack,
+	"text/html":                   "a web page, as a download that failed leaves",
+	"text/xml":                    "an XML document",
+	"application/json":            "a JSON document",
+	"application/pdf":             "a PDF document",
+	"application/x-ole-storage":   "an office document or an installer",
+	"application/vnd.sqlite3":     "a database",
+	"application/x-elf":           "a program",
+	"image/png":                   "a picture",
+	"image/jpeg":                  "a picture",
+	"application/vnd.microsoft.portable-executable": "a program",
+}
+
+// identify says what a file is, from its two ends, if it is not a raw disk.
+func identify(path string, head, tail []byte, size int64) error {
+	if what := cmp.Or(bySignature(head, tail), byType(head, size), byName(path)); what != "" {
+		return fmt.Errorf("%w, but %s", ErrNotRaw, what)
+	}
+	return nil
+}
+
+func bySignature(head, tail []byte) string {
+	for _, s := range signatures {
+		if s.offset >= 0 && has(head, s.offset, s.magic) || s.offset < 0 && has(tail, len(tail)+s.offset, s.magic) {
+			return s.what
+		}
+	}
+	if has(head, 0x8001, "CD001") && !bootable(head) { // a hybrid has a boot sector, and is a disk as well
+		return "an ISO image of a CD: install its system to a disk, and import that"
+	}
+	return ""
+}
+
+// byType lets plain text pass if it is long or is whole sectors, as a disk that was made for a test may be.
+func byType(head []byte, size int64) string {
+	kind := mimetype.Detect(head)
+	for k := kind; k != nil; k = k.Parent() {
+		if name, _, _ := strings.Cut(k.String(), ";"); certain[name] != "" {
+			return certain[name]
+		}
+	}
+	if strings.HasPrefix(kind.String(), "text/") && size < headSize && size%sectorSize != 0 {
+		return "a short text"
+	}
+	return ""
+}
+
+func byName(path string) string {
+	if slices.Contains([]string{".qcow2", ".qcow"}, strings.ToLower(filepath.Ext(path))) {
+		return "a file that is named as a qcow2 image and has no such header"
+	}
+	return ""
+}
+
+func has(data []byte, offset int, magic string) bool {
+	return offset >= 0 && offset+len(magic) <= len(data) && string(data[offset:offset+len(magic)]) == magic
+}
