@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -47,6 +49,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		})
 		if n.Health != ledger.Up && agent.Current() {
 			alarm("%s %s", node, ailments[n.Health])
+		}
+		if n.Space.Short() {
+			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}
 	}
 	if owed := slices.Sorted(maps.Keys(state.Revoked.Owed)); len(owed) > 0 {

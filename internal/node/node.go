@@ -44,6 +44,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
+	"github.com/driftdesk/driftdesk/internal/storage/reserve"
 )
 
 type node struct {
@@ -58,6 +59,7 @@ type node struct {
 	fail     context.CancelCauseFunc
 	started  time.Time
 	disk     *metrics.Disk
+	reserve  *reserve.Reserve
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
 	mail       *mail
@@ -84,6 +86,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err
 	if err := n.loadAddresses(ctx); err != nil {
 		return err
 	}
+	n.reserve = reserve.New(filepath.Join(cfg.DataDir, "reserve"))
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -221,7 +224,7 @@ func (n *node) open(ctx context.Context) error {
 	_, _ = crand.Read(seed[:]) // never fails
 	handle, err := site.OpenHandle(site.Config{
 		Self: self, Roster: n.roster, Release: release.Name(), Memory: int64(n.cfg.Memory), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, Dir: n.cfg.DataDir,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:     func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Admitted: n.admitted, Erase: n.erase,
@@ -252,7 +255,7 @@ func (n *node) open(ctx context.Context) error {
 
 func (n *node) admitted() {
 	var err error
-	n.site.Go(func() { err = n.witness.attest() }, func() {
+	n.site.Go(func() { err = n.witness.attest(n.reserve.FS(vfs.OS)) }, func() {
 		if err != nil {
 			n.log.Error("if this daemon is restarted, its desktops will be too", "error", err)
 		}

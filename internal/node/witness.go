@@ -65,12 +65,12 @@ func openWitness(dataDir, runDir string) (*witness, error) {
 func (w *witness) text() []byte { return fmt.Appendf(nil, "%d %s\n", w.incarnation, w.place) }
 
 // attest lets a later daemon go on in this incarnation.
-func (w *witness) attest() error {
+func (w *witness) attest(fs vfs.FS) error {
 	if w.intact {
 		return nil
 	}
 	for _, path := range w.paths {
-		if err := vfs.WriteFile(vfs.OS, path, w.text()); err != nil {
+		if err := vfs.WriteFile(fs, path, w.text()); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
 // start is one daemon's life, as far as its witness goes.
@@ -16,7 +18,7 @@ func start(t *testing.T, data, run string, admitted bool) *witness {
 	defer w.close()
 	require.NotZero(t, w.incarnation)
 	if admitted {
-		require.NoError(t, w.attest())
+		require.NoError(t, w.attest(vfs.OS))
 	}
 	return w
 }
@@ -73,7 +75,7 @@ func TestAFolderTakesOneDaemon(t *testing.T) {
 	data, run := t.TempDir(), t.TempDir()
 	first, err := openWitness(data, run)
 	require.NoError(t, err)
-	require.NoError(t, first.attest())
+	require.NoError(t, first.attest(vfs.OS))
 	_, err = openWitness(data, run)
 	require.ErrorContains(t, err, "another daemon")
 	first.close()

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -207,7 +208,8 @@ func (m *Member) admit(log *logImage) {
 		node, err := raft.NewRawNode(&raft.Config{
 			ID: m.id, Storage: m.log.memory, Applied: m.applied, AsyncStorageWrites: true,
 			HeartbeatTick: 2, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
-			MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 4096, MaxUncommittedEntriesSize: 64 << 20,
+			// A follower whose disk fails acknowledges nothing, and needs every entry for its lease. So only compaction bounds what is sent.
+			MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: math.MaxInt, MaxCommittedSizePerReady: 1 << 20, MaxUncommittedEntriesSize: 64 << 20,
 			Logger: quiet{},
 		})
 		if err != nil {

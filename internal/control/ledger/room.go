@@ -33,6 +33,12 @@ type pledge struct{ running, expected int64 }
 // Space is the size of a node's file system, and how much of it was lately free. It is zero until the node has said.
 type Space struct{ Size, Free int64 }
 
+// Floor returns the free space below which desktops' writes are rationed. Half of it is never theirs, but is left for compaction.
+func (s Space) Floor() int64 { return min(max(s.Size/256, 32<<20), s.Size/4, 4<<30) }
+
+// Short reports whether less than the floor is free.
+func (s Space) Short() bool { return s.Free < s.Floor() }
+
 // SetSpace is a node's word about its own file system.
 type SetSpace struct{ Space }
 
@@ -145,6 +151,9 @@ func (s *State) inherits(at succession, memory int64) bool {
 func (s *State) storing(spec Spec, bytes int64) func(cluster.Node) bool {
 	return func(node cluster.Node) bool {
 		space := s.Nodes[node].Space
+		if s.Version > firstVersion && space.Short() {
+			return false
+		}
 		return space.Size == 0 || space.Free-bytes >= min(space.Size/spareDisk, s.loads[node].Disks+spec.DiskBytes)
 	}
 }

@@ -50,6 +50,9 @@ type Config struct {
 	FS   vfs.FS
 	Dir  string
 
+	// LedgerFS is FS with a claim on the last of its space.
+	LedgerFS vfs.FS
+
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
 	Intact  bool
 	Adopted []guest.Control
@@ -125,11 +128,14 @@ func Open(cfg Config) (*Agent, error) {
 	var err error
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
-		FS: cfg.FS, Path: path.Join(cfg.Dir, "ledger"), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
+		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
 		Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err
 }
+
+// LedgerPath returns the ledger's file in a data folder.
+func LedgerPath(dir string) string { return path.Join(dir, "ledger") }
 
 // Start begins to take part in the site.
 func (a *Agent) Start() { a.member.Start() }

@@ -37,6 +37,7 @@ type desktop struct {
 	host
 	boot
 	stall
+	room
 	disk      diskQueue
 	departure *Departure
 	arrival   *arrival

@@ -125,7 +125,7 @@ const spaceSteps = 16
 // ReportSpace tells the agent how full its file system is. It tells the ledger if that is news.
 func (a *Agent) ReportSpace(space ledger.Space) {
 	known := a.ledger.Nodes[a.cfg.Self.Node].Space
-	if change := space.Free - known.Free; a.Current() && !a.reporting && (space.Size != known.Size || max(change, -change) > known.Free/spaceSteps) {
+	if change := space.Free - known.Free; a.Current() && !a.reporting && (space.Size != known.Size || space.Short() != known.Short() || max(change, -change) > known.Free/spaceSteps) {
 		a.reporting = true
 		a.Propose(ledger.SetSpace{Space: space}, func(error) { a.reporting = false })
 	}

@@ -156,6 +156,9 @@ func (d *Disk) write(ctx context.Context, first page.Number, buf []byte) error {
 }
 
 func (d *Disk) writeSome(ctx context.Context, first page.Number, buf []byte) error {
+	if err := d.site.AwaitRoom(ctx, d.name, d.user.Epoch(), len(buf)); err != nil {
+		return err
+	}
 	if err := d.room.Acquire(ctx, int64(len(buf))); err != nil {
 		return err
 	}

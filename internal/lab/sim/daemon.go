@@ -57,7 +57,7 @@ func openDaemon(n *node) (*daemon, error) {
 	var err error
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
-		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: n.fs, Dir: dataDir,
+		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: n.fs, LedgerFS: n.fs, Dir: dataDir,
 		Intact: n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Admitted: func() { n.witness = true },

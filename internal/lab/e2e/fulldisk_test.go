@@ -1,0 +1,69 @@
+//go:build external
+
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+func TestADesktopThatFillsItsSiteWaitsAndTheOthersGoOn(t *testing.T) {
+	const belowTheFloor = 110 * mib // of a testbed's disk
+	w := onOwnDisks(t)
+	other, hog := w.boot("alice", light()), w.idle("hog").open(baseImage(baseKey))
+	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowTheFloor) }, w.Nodes(north)...)
+	w.alarm(north, "north/1 has only .* of disk free")
+
+	var err error
+	for off := 0; err == nil; off += mib {
+		require.Less(t, off, diskBytes, "no write has waited")
+		ctx, cancel := context.WithTimeout(t.Context(), failoverAfter+time.Second)
+		_, _ = rand.Read(hog.want[off:][:mib])
+		err = hog.device.WriteAt(ctx, hog.want[off:][:mib], int64(off))
+		cancel()
+		if err != nil {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			other.writes()
+			require.NoError(t, hog.device.ReadAt(w.soon(), make([]byte, mib), 0))
+			require.Contains(t, w.must("site", "drain", "north", "--to", "south"), "north is empty")
+			require.NoError(t, hog.device.WriteAt(w.soon(), hog.want[off:][:mib], int64(off)))
+		}
+	}
+	hog.compare()
+	free()
+	other.judge()
+	require.Zero(t, other.reboots())
+}
+
+func TestTheLedgerTakesOrdersWhenEveryDiskIsFull(t *testing.T) {
+	w := onOwnDisks(t)
+	d, user := w.boot("alice", writer()), newName()
+	w.give(user, "bob", north)
+	theirs, id := w.issue(user, desk)
+	free := w.hit(w.FillDisk, w.Nodes(north)...)
+	w.alarm(north, "north/1 has only .* of disk free")
+
+	for range 30 { // more than the ledger's file has room for
+		w.must("desktop", "pin", "bob")
+		w.must("desktop", "unpin", "bob")
+	}
+	w.must("token", "revoke", user, "--id", id)
+	theirs.fails(refused, "desktop", "show", "bob")
+	w.must("desktop", "delete", "bob")
+	w.must("desktop", "erase", "bob")
+	for _, node := range w.Nodes(north) {
+		require.NotContains(t, w.log(node), "cannot write the ledger")
+	}
+	free()
+	w.whole()
+	d.writes()
+	d.judge()
+	require.Zero(t, d.reboots())
+}
