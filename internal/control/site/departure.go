@@ -183,6 +183,7 @@ func (s sourcePort) Pause() {
 	if p.frozen, p.pausedAt = true, p.d.now(); p.d.machine != nil {
 		p.d.machine.Pause()
 	}
+	p.d.notePause()
 }
 
 func (s sourcePort) Stay(reason string, highest cluster.Epoch) {

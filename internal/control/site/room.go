@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -26,25 +27,50 @@ const (
 type room struct {
 	rationed     int64      // bytes written since a disk that it needs ran short
 	crampedUntil clock.Time // a write waits for this node's disk, although a peer's has room
+	pausing      chan struct{}
 }
 
 // AwaitRoom waits until the replicas have room for a write of the given bytes, or the epoch is over.
-func (h *Handle) AwaitRoom(ctx context.Context, name string, epoch cluster.Epoch, bytes int) error {
+// A guest that retries is given ENOSPC when it is paused for a move, since it cannot stand still while a write waits.
+func (h *Handle) AwaitRoom(ctx context.Context, name string, epoch cluster.Epoch, bytes int, retries bool) error {
 	for {
 		var own ledger.Space
 		own.Size, own.Free, _ = vfs.Space(h.Agent.cfg.Dir) // a disk that fails is reported by those who write to it
-		fits := true
+		var waits, paused bool
+		var changed <-chan struct{}
 		h.Do(func() {
-			if d := h.Agent.desktops[name]; d != nil && d.owned() == epoch {
-				fits = d.fits(own, int64(bytes))
+			d := h.Agent.desktops[name]
+			if waits = d != nil && d.owned() == epoch && !d.fits(own, int64(bytes)); waits {
+				paused, changed = d.frozen(), d.nextPause()
 			}
 		})
-		if fits {
+		switch {
+		case !waits:
 			return nil
+		case paused && retries:
+			return syscall.ENOSPC
 		}
-		if err := clock.Sleep(ctx, retryRoom); err != nil {
-			return err
+		select {
+		case <-changed:
+		case <-time.After(retryRoom):
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
+	}
+}
+
+// nextPause returns a channel that notePause closes.
+func (r *room) nextPause() <-chan struct{} {
+	if r.pausing == nil {
+		r.pausing = make(chan struct{})
+	}
+	return r.pausing
+}
+
+func (r *room) notePause() {
+	if r.pausing != nil {
+		close(r.pausing)
+		r.pausing = nil
 	}
 }
 

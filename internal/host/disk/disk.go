@@ -56,6 +56,9 @@ type User struct {
 
 	// Guest is true for the desktop's own process, which may read the disk it left behind until it ends.
 	Guest bool
+
+	// Retries is true for a guest that makes a failed write again. QEMU would report it, and puts slow ones off by itself.
+	Retries bool
 }
 
 // Open returns the disk of a desktop that this node runs or is about to.
@@ -156,7 +159,7 @@ func (d *Disk) write(ctx context.Context, first page.Number, buf []byte) error {
 }
 
 func (d *Disk) writeSome(ctx context.Context, first page.Number, buf []byte) error {
-	if err := d.site.AwaitRoom(ctx, d.name, d.user.Epoch(), len(buf)); err != nil {
+	if err := d.site.AwaitRoom(ctx, d.name, d.user.Epoch(), len(buf), d.user.Retries); err != nil {
 		return err
 	}
 	if err := d.room.Acquire(ctx, int64(len(buf))); err != nil {

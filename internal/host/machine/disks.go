@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/disk"
 )
@@ -63,7 +64,7 @@ func (d *Disks) openForGuest(ctx context.Context, id string) (string, *disk.Disk
 	if err != nil {
 		return "", nil, err
 	}
-	device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: m.Epoch, Guest: true})
+	device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: m.Epoch, Guest: true, Retries: record.Spec.Guest == standin.Command})
 	return id, device, err
 }
 

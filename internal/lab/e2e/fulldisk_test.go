@@ -42,6 +42,20 @@ func TestADesktopThatFillsItsSiteWaitsAndTheOthersGoOn(t *testing.T) {
 	require.Zero(t, other.reboots())
 }
 
+func TestADesktopWhoseWritesWaitForRoomCanBeMoved(t *testing.T) {
+	const belowHalfTheFloor = 40 * mib
+	w := onOwnDisks(t)
+	d := w.boot("alice", light())
+	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowHalfTheFloor) }, w.Nodes(north)...)
+	w.alarm(north, "north/1 has only .* of disk free")
+	move(d, w.others(d.host())[0])
+	move(d, south)
+	d.writes()
+	free()
+	d.judge()
+	require.Zero(t, d.reboots())
+}
+
 func TestTheLedgerTakesOrdersWhenEveryDiskIsFull(t *testing.T) {
 	w := onOwnDisks(t)
 	d, user := w.boot("alice", writer()), newName()
