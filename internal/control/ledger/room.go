@@ -34,7 +34,7 @@ type pledge struct{ running, expected int64 }
 type Space struct{ Size, Free int64 }
 
 // Floor returns the free space below which desktops' writes are rationed. Half of it is never theirs, but is left for compaction.
-func (s Space) Floor() int64 { return min(max(s.Size/256, 32<<20), s.Size/4, 4<<30) }
+func (s Space) Floor() int64 { return min(max(s.Size/256, 32<<20), s.Size/4, 1<<30) }
 
 // Short reports whether less than the floor is free.
 func (s Space) Short() bool { return s.Free < s.Floor() }
