@@ -108,6 +108,7 @@ func (b realBed) inject(s strike) (testbed.Undo, error) {
 	if hit := map[scenario.Kind]func(cluster.Node) (testbed.Undo, error){
 		scenario.Kill: b.Kill, scenario.PowerLoss: b.PowerLoss, scenario.Wipe: b.Wipe, scenario.Rollback: b.Rollback,
 		scenario.Pause: b.Pause, scenario.KillDaemon: b.KillDaemon, scenario.PauseDaemon: b.PauseDaemon, scenario.DiskFull: b.FillDisk,
+		scenario.SlowDisk: func(node cluster.Node) (testbed.Undo, error) { return b.SlowDisk(node, s.Sync) },
 	}[s.Kind]; hit != nil {
 		return hit(s.node)
 	}

@@ -49,9 +49,9 @@ func (r *run) takeFaultLog(path string) error {
 	for _, f := range faults {
 		start := r.began.Add(f.At.Sub(r.wall))
 		fact := check.Fault{Start: start, End: start.Add(time.Duration(f.For))}
-		if f.Kind.OnNode() {
+		if f.Kind.Excuses() {
 			fact.Node = cluster.Node(f.Target)
-		} else {
+		} else if !f.Kind.OnNode() {
 			fact.Links, fact.Outside = []cluster.Site{cluster.Site(f.Target)}, true
 		}
 		if f.Kind == scenario.IsolateSite {

@@ -140,8 +140,10 @@ func (s *schedule) inject(ctx context.Context, f *pendingFault, target strike, a
 	if err := s.sleepUntil(ctx, at); err != nil {
 		return err
 	}
-	fact := check.Fault{Node: target.node, Start: s.now()}
-	if !f.Kind.OnNode() {
+	fact := check.Fault{Start: s.now()}
+	if f.Kind.Excuses() {
+		fact.Node = target.node
+	} else if !f.Kind.OnNode() {
 		fact.Links, fact.Between = target.sites, f.Kind.Between()
 	}
 	// With no third site to relay through, a cut takes every path too.

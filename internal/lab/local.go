@@ -93,8 +93,9 @@ func Testbed(s *scenario.Scenario, dir string) testbed.Options {
 		}})
 	}
 	for _, phase := range s.Phases {
-		if slices.ContainsFunc(phase.Faults, func(f *scenario.Fault) bool { return f.Kind == scenario.PowerLoss || f.Kind == scenario.DiskFull }) {
-			options.OwnDisks = true
+		for _, f := range phase.Faults {
+			options.OwnDisks = options.OwnDisks || f.Kind == scenario.PowerLoss || f.Kind == scenario.DiskFull
+			options.SlowDisks = options.SlowDisks || f.Kind == scenario.SlowDisk
 		}
 	}
 	return options

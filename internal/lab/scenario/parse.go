@@ -239,6 +239,7 @@ func (p *parser) readFault(t *table) *Fault {
 		For:   t.duration("for", 5*time.Second, 0),
 		Every: t.duration("every", 0, 0),
 		Mbit:  t.number("mbit", 10, 0.001, maxMbit),
+		Sync:  t.millis("sync_ms", 300),
 	}
 	when := t.text("when", string(Cutover))
 	if slices.Contains([]Stage{Precopy, Cutover, AfterCutover}, Stage(when)) {

@@ -122,6 +122,7 @@ const (
 	KillDaemon  Kind = "kill-daemon"
 	PauseDaemon Kind = "pause-daemon"
 	DiskFull    Kind = "disk-full"
+	SlowDisk    Kind = "slow-disk"
 	IsolateNode Kind = "isolate-node"
 	IsolateSite Kind = "isolate-site"
 	Cut         Kind = "cut"
@@ -130,12 +131,15 @@ const (
 )
 
 var (
-	nodeKinds = []Kind{Kill, PowerLoss, Wipe, Rollback, Pause, KillDaemon, PauseDaemon, DiskFull, IsolateNode}
+	nodeKinds = []Kind{Kill, PowerLoss, Wipe, Rollback, Pause, KillDaemon, PauseDaemon, DiskFull, SlowDisk, IsolateNode}
 	linkKinds = []Kind{IsolateSite, Cut, CutOneWay, SlowLink}
 )
 
 // OnNode reports whether the fault hits one node, rather than a site's uplink.
 func (k Kind) OnNode() bool { return slices.Contains(nodeKinds, k) }
+
+// Excuses reports whether the fault may explain a stop or a wait of the desktops on its node.
+func (k Kind) Excuses() bool { return k.OnNode() && k != SlowDisk }
 
 // Between reports whether the fault separates the two ends of a move.
 func (k Kind) Between() bool { return k == Cut || k == CutOneWay }
@@ -177,6 +181,7 @@ type Fault struct {
 
 	For, Every time.Duration
 	Mbit       float64
+	Sync       time.Duration // what a slow disk adds to each
 }
 
 // NeedsMove reports whether the fault can start only while a move is in flight.

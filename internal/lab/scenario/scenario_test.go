@@ -63,7 +63,7 @@ func TestDefaults(t *testing.T) {
 	require.True(t, phase.Shaped && phase.Measured)
 	require.Equal(t, 10*time.Minute, phase.Deadline)
 	require.Equal(t, &Move{Group: p.Groups[0], Percent: 100, To: []cluster.Site{"town"}, Sticky: true, Expect: "arrive"}, phase.Moves[0])
-	require.Equal(t, &Fault{Kind: Kill, Role: Source, Stage: Cutover, For: 5 * time.Second, Mbit: 10}, phase.Faults[0])
+	require.Equal(t, &Fault{Kind: Kill, Role: Source, Stage: Cutover, For: 5 * time.Second, Mbit: 10, Sync: 300 * time.Millisecond}, phase.Faults[0])
 
 	d, want := p.Desktops[4], workload.Default()
 	require.Equal(t, "users-5", d.Name)

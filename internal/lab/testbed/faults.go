@@ -112,6 +112,20 @@ func (c *Cluster) CrowdDisk(name cluster.Node, spare int64) (Undo, error) {
 	}, func(n *node) error { return os.Remove(n.inside(n.disk.ballast())) })
 }
 
+// SlowDisk makes each sync that a node begins take longer by the delay. It needs Options.SlowDisks.
+func (c *Cluster) SlowDisk(name cluster.Node, delay time.Duration) (Undo, error) {
+	braking := func(delay time.Duration) func(*node) error {
+		return func(n *node) error {
+			if !n.options.SlowDisks {
+				return errors.New("the cluster was started without the means to slow its disks")
+			}
+			_, err := n.supervisor.Call(order{Action: brake, Delay: delay})
+			return err
+		}
+	}
+	return c.fault(name, braking(delay), braking(0))
+}
+
 func ordering(a action) func(*node) error { return func(n *node) error { return n.do(a) } }
 
 // fault calls begin now, and end, unless that is nil, when the fault is undone. Both hold the node's lock.

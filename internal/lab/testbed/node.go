@@ -99,6 +99,7 @@ func (n *node) boot() error {
 		Env:        append(append(os.Environ(), n.options.Env...), "DRIFTDESK_NODE="+string(n.name)),
 		RunDir:     n.runDir,
 		Namespaced: n.network != nil,
+		Braked:     n.options.SlowDisks,
 		Image:      n.disk.image,
 		Mount:      n.disk.root,
 	}})

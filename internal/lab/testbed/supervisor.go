@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,17 +32,20 @@ const (
 	resume  // what pause or pauseDaemon stopped
 	halt    // kill every process
 	measure // the daemon
+	brake   // its syncs
 )
 
 type order struct {
 	Action  action
-	Machine machine // for boot
+	Machine machine       // for boot
+	Delay   time.Duration // for brake
 }
 
 type machine struct {
 	Command, Env []string // the daemon's
 	RunDir       string
 	Namespaced   bool   // the supervisor is first in new PID and mount namespaces
+	Braked       bool   // the daemon starts under a syncBrake
 	Image, Mount string // Image, if set, is mounted on Mount
 }
 
@@ -49,6 +53,7 @@ type machine struct {
 // because it adopts orphans. It ends them all when its parent hangs up or dies.
 type supervisor struct {
 	exits *os.File // takes a line whenever the daemon exits by itself
+	syncs syncBrake
 
 	mu      sync.Mutex // guards what follows, and is held to reap
 	machine machine
@@ -116,6 +121,8 @@ func (s *supervisor) obey(o order) error {
 	case resume:
 		signalEach(unix.SIGCONT, s.stopped...)
 		s.stopped = nil
+	case brake:
+		s.syncs.delay.Store(int64(o.Delay))
 	case halt:
 		return s.halt()
 	}
@@ -141,7 +148,11 @@ func (s *supervisor) startDaemon() error {
 	}
 	cmd := exec.Command(s.machine.Command[0], s.machine.Command[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = s.machine.Env, os.Stderr, os.Stderr
-	if err := cmd.Start(); err != nil {
+	start := cmd.Start
+	if s.machine.Braked {
+		start = func() error { return s.syncs.start(cmd.Start) }
+	}
+	if err := start(); err != nil {
 		return err
 	}
 	s.daemon = cmd.Process.Pid

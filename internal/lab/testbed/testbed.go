@@ -57,6 +57,8 @@ type Options struct {
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
 	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower.
 	OwnDisks bool
+	// SlowDisks passes every sync through the node's supervisor, which SlowDisk needs. It adds some tens of microseconds to each.
+	SlowDisks bool
 	// Loopback runs the cluster as if without root.
 	Loopback bool
 	// OnExit, if set, is called from another goroutine when a daemon exits though

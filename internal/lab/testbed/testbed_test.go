@@ -207,3 +207,23 @@ func TestMirrorCopiesOnlyWhatChanged(t *testing.T) {
 	require.Equal(t, map[string]string{"a/kept": "1", "a/added": "2"}, copied(time.Now().Add(time.Hour)))
 	require.Equal(t, map[string]string{"a/kept": "2", "a/added": "2"}, copied(time.Now().Add(-time.Hour)))
 }
+
+func TestASlowDiskDelaysEverySyncUntilItIsUndone(t *testing.T) {
+	c := start(t, Options{Loopback: true, SlowDisks: true})
+	restart, err := c.KillDaemon(victim)
+	require.NoError(t, err)
+	require.NoError(t, restart())
+	require.Empty(t, tell(t, c, victim, "write file"))
+
+	undo, err := c.SlowDisk(victim, silence)
+	require.NoError(t, err)
+	began := time.Now()
+	require.Empty(t, tell(t, c, victim, "sync file"))
+	require.GreaterOrEqual(t, time.Since(began), 2*silence, "for the file and its folder")
+	require.NoError(t, undo())
+
+	undo, err = c.SlowDisk(victim, time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, undo())
+	require.Empty(t, tell(t, c, victim, "sync file"))
+}
