@@ -64,6 +64,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work), Deletion: describeDeletion(v.Deletion),
+		PoweredOff: v.PoweredOff,
 	}
 	if pin := v.Pin; pin != nil {
 		d.Pin = &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
@@ -79,14 +80,21 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.Moves = append(d.Moves, v.describeMove(&moves[i], p))
 	}
 	for _, s := range v.Stalls {
-		d.Stalls = append(d.Stalls, &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted})
+		d.Stalls = append(d.Stalls, describeStall(s))
 	}
 	return d
+}
+
+func describeStall(s ledger.Stall) *apiv1.Stall {
+	return &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted}
 }
 
 // describeMove ignores the progress unless it is of this move, and the move is pending.
 func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser}
+	if s, ok := v.RebootDuring(m); ok {
+		out.Reboot = describeStall(s)
+	}
 	if r := m.Report; m.Outcome != ledger.Pending {
 		out.State, out.Reason, out.Ended = outcomes[m.Outcome], m.Reason, timestamppb.New(m.Ended)
 		out.Round, out.Attempts, out.BytesSent = uint32(r.Rounds), uint32(r.Pauses), uint64(r.BytesSent)

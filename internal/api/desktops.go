@@ -28,10 +28,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 		if err != nil && (!errors.Is(err, ledger.ErrDeleted) || !q.GetWithDeleted()) {
 			return nil, err
 		}
-		d := s.describe(v)
-		if callerOf(ctx).isUser() {
-			d.Tokens, d.Pin = nil, anonymous(d.GetPin())
-		}
+		d := forCaller(ctx, s.describe(v))
 		s.Site.Do(func() {
 			if r := s.Site.Agent.Replica(v.Name); r != nil {
 				d.OverlayBytes = uint64(r.Store().Bytes())
@@ -41,13 +38,21 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 	})
 }
 
+// forCaller takes out of a description, which may be nil, what a user is not shown.
+func forCaller(ctx context.Context, d *apiv1.Desktop) *apiv1.Desktop {
+	if d != nil && callerOf(ctx).isUser() {
+		d.Tokens, d.Pin = nil, anonymous(d.GetPin())
+	}
+	return d
+}
+
 func (s *server) StartDesktop(ctx context.Context, q *apiv1.StartDesktopRequest) (*apiv1.StartDesktopResponse, error) {
 	return atDesktop(ctx, s, peer.StartDesktop, q, func() (*apiv1.StartDesktopResponse, error) {
-		if err := s.change(ctx, q, ledger.SetPower{Name: q.GetName(), On: true}); err != nil {
+		if err := s.powerOn(ctx, q); err != nil {
 			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())
-		return &apiv1.StartDesktopResponse{Desktop: d}, err
+		return &apiv1.StartDesktopResponse{Desktop: forCaller(ctx, d)}, err
 	})
 }
 
@@ -72,7 +77,11 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 }
 
 func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (*apiv1.StopDesktopResponse, error) {
+	began := time.Now()
 	return atDesktop(ctx, s, peer.StopDesktop, q, func() (*apiv1.StopDesktopResponse, error) {
+		if err := s.shutDown(ctx, q, began); err != nil {
+			return nil, err
+		}
 		if err := s.change(ctx, q, ledger.SetPower{Name: q.GetName()}); err != nil {
 			return nil, err
 		}

@@ -33,6 +33,7 @@ var codes = []struct {
 	{ledger.ErrDraining, connect.CodeFailedPrecondition},
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},
 	{ledger.ErrTooFew, connect.CodeFailedPrecondition},
+	{ledger.ErrStoppedByOperator, connect.CodePermissionDenied},
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},

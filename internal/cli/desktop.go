@@ -30,10 +30,7 @@ func newDesktopCommand() *cobra.Command {
 			func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
 				return api.StartDesktop(ctx, &apiv1.StartDesktopRequest{Name: name})
 			}),
-		desktopCommand("stop", "End a desktop's process, keeping its disk and losing its memory", printState,
-			func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
-				return api.StopDesktop(ctx, &apiv1.StopDesktopRequest{Name: name})
-			}),
+		newDesktopStopCommand(),
 		newDesktopAssignCommand(),
 		newDesktopPinCommand(),
 		newDesktopUnpinCommand(),
@@ -109,7 +106,7 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	facts := [][]string{
 		{"name", d.GetName()},
-		{"state", show.State(d.GetState())},
+		{"state", show.State(d.GetState()) + either(d.GetPoweredOff(), " (its guest powered off)", "")},
 		{"user", d.GetUser()},
 		{"site", d.GetSite()},
 		{"home", d.GetHomeSite()},
@@ -130,7 +127,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
 			m.GetId(), show.Time(m.GetRequested()), either(m.GetByUser(), "user", "operator"), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
-			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), m.GetReason(),
+			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m)),
 		})
 	}
 	show.Section(w, moves)

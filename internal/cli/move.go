@@ -143,5 +143,8 @@ func ending(move *apiv1.Move) string {
 	if move.GetReason() != "" {
 		text += ": " + move.GetReason()
 	}
+	if reboot := progress.Reboot(move); reboot != "" {
+		text += "; " + reboot
+	}
 	return text
 }

@@ -242,8 +242,10 @@ type DriftdeskServiceClient interface {
 	CreateDesktop(context.Context, *CreateDesktopRequest) (*CreateDesktopResponse, error)
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
+	// Boots a stopped desktop. Its user may too, if it is powered_off.
 	StartDesktop(context.Context, *StartDesktopRequest) (*StartDesktopResponse, error)
-	// Ends a desktop's process. Its disk stays, and its memory is lost.
+	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
+	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
@@ -1267,8 +1269,10 @@ type DriftdeskServiceHandler interface {
 	CreateDesktop(context.Context, *CreateDesktopRequest) (*CreateDesktopResponse, error)
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
+	// Boots a stopped desktop. Its user may too, if it is powered_off.
 	StartDesktop(context.Context, *StartDesktopRequest) (*StartDesktopResponse, error)
-	// Ends a desktop's process. Its disk stays, and its memory is lost.
+	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
+	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)

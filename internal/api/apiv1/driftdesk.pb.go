@@ -1720,7 +1720,9 @@ type Desktop struct {
 	HomeSite string `protobuf:"bytes,30,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
 	WorkSite string `protobuf:"bytes,31,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
 	// Set while it is deleted.
-	Deletion      *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// It is stopped because its guest shut itself down, and not by an operator's order.
+	PoweredOff    bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1902,13 @@ func (x *Desktop) GetDeletion() *Deletion {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *Desktop) GetPoweredOff() bool {
+	if x != nil {
+		return x.PoweredOff
+	}
+	return false
 }
 
 type Deletion struct {
@@ -2305,7 +2314,9 @@ type Move struct {
 	// What the destination lacked when the desktop paused, before encoding.
 	LastDeltaBytes uint64 `protobuf:"varint,31,opt,name=last_delta_bytes,json=lastDeltaBytes,proto3" json:"last_delta_bytes,omitempty"`
 	// What one plain copy of the memory and the overlay would have sent.
-	WholeBytes    uint64 `protobuf:"varint,32,opt,name=whole_bytes,json=wholeBytes,proto3" json:"whole_bytes,omitempty"`
+	WholeBytes uint64 `protobuf:"varint,32,opt,name=whole_bytes,json=wholeBytes,proto3" json:"whole_bytes,omitempty"`
+	// Set if the desktop rebooted while the move was under way, and so lost its memory.
+	Reboot        *Stall `protobuf:"bytes,40,opt,name=reboot,proto3" json:"reboot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,6 +2538,13 @@ func (x *Move) GetWholeBytes() uint64 {
 		return x.WholeBytes
 	}
 	return 0
+}
+
+func (x *Move) GetReboot() *Stall {
+	if x != nil {
+		return x.Reboot
+	}
+	return nil
 }
 
 type Round struct {
@@ -5890,9 +5908,13 @@ func (x *StartDesktopResponse) GetDesktop() *Desktop {
 }
 
 type StopDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Cuts a virtual machine's power, and does not ask it to shut down.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// How long a virtual machine has to shut down. Unset means a minute.
+	Timeout       *durationpb.Duration `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5932,6 +5954,20 @@ func (x *StopDesktopRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *StopDesktopRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *StopDesktopRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
 }
 
 func (x *StopDesktopRequest) GetSeen() string {
@@ -9583,7 +9619,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xa2\x05\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xc3\x05\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -9607,7 +9643,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03pin\x18\x12 \x01(\v2\x11.driftdesk.v1.PinR\x03pin\x12\x1b\n" +
 	"\thome_site\x18\x1e \x01(\tR\bhomeSite\x12\x1b\n" +
 	"\twork_site\x18\x1f \x01(\tR\bworkSite\x122\n" +
-	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\"\x8e\x01\n" +
+	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x1f\n" +
+	"\vpowered_off\x18( \x01(\bR\n" +
+	"poweredOff\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
@@ -9634,7 +9672,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xaf\b\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xdc\b\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -9667,7 +9705,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06rounds\x18\x1e \x03(\v2\x13.driftdesk.v1.RoundR\x06rounds\x12(\n" +
 	"\x10last_delta_bytes\x18\x1f \x01(\x04R\x0elastDeltaBytes\x12\x1f\n" +
 	"\vwhole_bytes\x18  \x01(\x04R\n" +
-	"wholeBytes\"o\n" +
+	"wholeBytes\x12+\n" +
+	"\x06reboot\x18( \x01(\v2\x13.driftdesk.v1.StallR\x06reboot\"o\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12/\n" +
 	"\x05began\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05began\x12\x1d\n" +
@@ -9920,9 +9959,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
 	"\x14StartDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"<\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x87\x01\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x123\n" +
+	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
@@ -10460,196 +10501,198 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	54,  // 34: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
 	153, // 35: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	34,  // 36: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	153, // 37: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	6,   // 38: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	37,  // 39: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	37,  // 40: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	33,  // 41: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	146, // 42: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	36,  // 43: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	4,   // 44: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	42,  // 45: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 46: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	33,  // 47: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	28,  // 48: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	46,  // 49: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	45,  // 50: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	152, // 51: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	49,  // 52: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	50,  // 53: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	51,  // 54: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	147, // 55: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	148, // 56: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	152, // 57: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	153, // 58: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	153, // 59: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	152, // 60: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	152, // 61: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	55,  // 62: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	6,   // 63: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	149, // 64: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	150, // 65: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	26,  // 66: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	26,  // 67: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	26,  // 68: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	26,  // 69: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	26,  // 70: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	26,  // 71: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	5,   // 72: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	72,  // 73: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	72,  // 74: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	26,  // 75: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 76: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	27,  // 77: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	27,  // 78: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	27,  // 79: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	27,  // 80: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	153, // 81: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	28,  // 82: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	29,  // 83: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	27,  // 84: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	29,  // 85: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	27,  // 86: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	29,  // 87: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	151, // 88: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	33,  // 89: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	33,  // 90: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	33,  // 91: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	153, // 92: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	153, // 93: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	152, // 94: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	116, // 95: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	116, // 96: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	152, // 97: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	27,  // 98: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	27,  // 99: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	31,  // 100: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	31,  // 101: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	31,  // 102: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	152, // 103: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	27,  // 104: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	141, // 105: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	26,  // 106: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	46,  // 107: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	58,  // 108: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	56,  // 109: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	35,  // 110: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	38,  // 111: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	40,  // 112: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	43,  // 113: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	47,  // 114: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	52,  // 115: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	60,  // 116: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	62,  // 117: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	77,  // 118: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	64,  // 119: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	66,  // 120: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	73,  // 121: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	68,  // 122: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	70,  // 123: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	75,  // 124: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	79,  // 125: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	81,  // 126: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	83,  // 127: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	85,  // 128: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	87,  // 129: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	89,  // 130: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	91,  // 131: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	93,  // 132: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	95,  // 133: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	97,  // 134: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	100, // 135: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	102, // 136: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	104, // 137: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	106, // 138: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	108, // 139: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	110, // 140: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	112, // 141: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	114, // 142: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	117, // 143: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	119, // 144: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	121, // 145: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	123, // 146: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	125, // 147: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	127, // 148: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	129, // 149: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	131, // 150: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	133, // 151: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	135, // 152: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	137, // 153: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	139, // 154: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	9,   // 155: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	11,  // 156: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	13,  // 157: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	15,  // 158: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	17,  // 159: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	20,  // 160: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	22,  // 161: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	24,  // 162: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	142, // 163: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	144, // 164: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 165: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	57,  // 166: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	36,  // 167: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	39,  // 168: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	41,  // 169: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	44,  // 170: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	48,  // 171: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	53,  // 172: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	61,  // 173: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	63,  // 174: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	78,  // 175: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	65,  // 176: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	67,  // 177: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	74,  // 178: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	69,  // 179: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	71,  // 180: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	76,  // 181: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	80,  // 182: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	82,  // 183: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	84,  // 184: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	86,  // 185: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	88,  // 186: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	90,  // 187: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	92,  // 188: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	94,  // 189: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	96,  // 190: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	98,  // 191: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	101, // 192: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	103, // 193: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	105, // 194: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	107, // 195: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	109, // 196: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	111, // 197: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	113, // 198: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	115, // 199: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	118, // 200: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	120, // 201: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	122, // 202: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	124, // 203: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	126, // 204: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	128, // 205: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	130, // 206: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	132, // 207: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	134, // 208: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	136, // 209: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	138, // 210: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	140, // 211: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	10,  // 212: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	12,  // 213: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	14,  // 214: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	16,  // 215: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	18,  // 216: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	21,  // 217: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	23,  // 218: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	25,  // 219: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	143, // 220: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	145, // 221: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	165, // [165:222] is the sub-list for method output_type
-	108, // [108:165] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	32,  // 37: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	153, // 38: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	6,   // 39: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	37,  // 40: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	37,  // 41: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	33,  // 42: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	146, // 43: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	36,  // 44: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	4,   // 45: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	42,  // 46: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 47: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	33,  // 48: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	28,  // 49: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	46,  // 50: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	45,  // 51: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	152, // 52: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	49,  // 53: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	50,  // 54: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	51,  // 55: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	147, // 56: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	148, // 57: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	152, // 58: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	153, // 59: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	153, // 60: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	152, // 61: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	152, // 62: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	55,  // 63: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	6,   // 64: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	149, // 65: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	150, // 66: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	26,  // 67: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	26,  // 68: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	26,  // 69: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	26,  // 70: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	26,  // 71: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	26,  // 72: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	5,   // 73: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	72,  // 74: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	72,  // 75: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	26,  // 76: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 77: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	27,  // 78: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	27,  // 79: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	27,  // 80: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	153, // 81: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	27,  // 82: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	153, // 83: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	28,  // 84: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	29,  // 85: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	27,  // 86: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	29,  // 87: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	27,  // 88: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	29,  // 89: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	151, // 90: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	33,  // 91: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	33,  // 92: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	33,  // 93: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	153, // 94: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	153, // 95: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	152, // 96: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	116, // 97: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	116, // 98: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	152, // 99: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	27,  // 100: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	27,  // 101: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	31,  // 102: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	31,  // 103: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	31,  // 104: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	152, // 105: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	27,  // 106: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	141, // 107: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	26,  // 108: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	46,  // 109: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	58,  // 110: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	56,  // 111: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	35,  // 112: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	38,  // 113: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	40,  // 114: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	43,  // 115: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	47,  // 116: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	52,  // 117: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	60,  // 118: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	62,  // 119: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	77,  // 120: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	64,  // 121: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	66,  // 122: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	73,  // 123: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	68,  // 124: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	70,  // 125: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	75,  // 126: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	79,  // 127: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	81,  // 128: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	83,  // 129: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	85,  // 130: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	87,  // 131: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	89,  // 132: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	91,  // 133: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	93,  // 134: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	95,  // 135: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	97,  // 136: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	100, // 137: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	102, // 138: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	104, // 139: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	106, // 140: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	108, // 141: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	110, // 142: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	112, // 143: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	114, // 144: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	117, // 145: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	119, // 146: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	121, // 147: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	123, // 148: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	125, // 149: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	127, // 150: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	129, // 151: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	131, // 152: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	133, // 153: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	135, // 154: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	137, // 155: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	139, // 156: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	9,   // 157: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	11,  // 158: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	13,  // 159: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	15,  // 160: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	17,  // 161: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	20,  // 162: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	22,  // 163: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	24,  // 164: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	142, // 165: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	144, // 166: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 167: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	57,  // 168: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	36,  // 169: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	39,  // 170: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	41,  // 171: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	44,  // 172: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	48,  // 173: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	53,  // 174: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	61,  // 175: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	63,  // 176: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	78,  // 177: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	65,  // 178: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	67,  // 179: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	74,  // 180: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	69,  // 181: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	71,  // 182: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	76,  // 183: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	80,  // 184: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	82,  // 185: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	84,  // 186: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	86,  // 187: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	88,  // 188: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	90,  // 189: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	92,  // 190: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	94,  // 191: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	96,  // 192: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	98,  // 193: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	101, // 194: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	103, // 195: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	105, // 196: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	107, // 197: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	109, // 198: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	111, // 199: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	113, // 200: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	115, // 201: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	118, // 202: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	120, // 203: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	122, // 204: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	124, // 205: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	126, // 206: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	128, // 207: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	130, // 208: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	132, // 209: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	134, // 210: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	136, // 211: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	138, // 212: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	140, // 213: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	10,  // 214: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	12,  // 215: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	14,  // 216: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	16,  // 217: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	18,  // 218: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	21,  // 219: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	23,  // 220: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	25,  // 221: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	143, // 222: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	145, // 223: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	167, // [167:224] is the sub-list for method output_type
+	110, // [110:167] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

@@ -25,6 +25,7 @@ const (
 	Answering                 // it answers again
 	Rebooted                  // the desktop has lost its memory, and with it every connection
 	Dropped                   // a connection that Serve took has failed with Err
+	Started                   // the desktop had powered off, and has been started unless Err is set
 )
 
 // An Event is something that a user might be shown.
@@ -61,6 +62,11 @@ func (e Event) String() string {
 		return "the desktop answers again"
 	case Rebooted:
 		return "the desktop has rebooted: what it had not saved to its disk is lost, and its connections have ended; new ones will work"
+	case Started:
+		if e.Err != nil {
+			return fmt.Sprintf("the desktop has powered off, and cannot be started: %s", client.Message(e.Err))
+		}
+		return "the desktop had powered off, and has been started"
 	default:
 		return fmt.Sprintf("a connection has failed: %s", client.Message(e.Err))
 	}

@@ -49,10 +49,12 @@ type Session struct {
 	stop      context.CancelFunc
 	steering  sync.WaitGroup
 	notifying sync.Mutex
+	waking    sync.Mutex
+	woke      atomic.Int64          // the clock.Time of the latest start
 	refusal   atomic.Pointer[error] // the API's, if that ended the Session
 }
 
-// Open returns once a gateway has accepted the token. The desktop need not be running. ctx bounds only the call.
+// Open returns once a gateway has accepted the token. The desktop need not be running, and is started if its guest has powered off. ctx bounds only the call.
 func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if cfg.Interval < 0 {
 		return nil, errors.New("the interval is negative")
@@ -75,13 +77,20 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 		return nil, err
 	}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.waking.Lock()
+	s.steering.Go(func() {
+		defer s.waking.Unlock()
+		s.wake(ctx, found)
+	})
 	driver := newDriver(s, found.GetDesktop())
 	s.steering.Go(func() { driver.run(ctx) })
 	return s, nil
 }
 
-// Dial connects to one of the desktop's services, and waits if it is not running. The errors are those of package gateway/client.
+// Dial connects to one of the desktop's services, and waits if it is not running. It too starts one that has powered off.
+// The errors are those of package gateway/client.
 func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
+	defer s.wakeIfSlow(ctx)()
 	return s.gateway.Dial(ctx, service)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 // The API is asked about a desktop that has been silent for a while, and again whenever the silence has grown by half, or by askEvery.
@@ -58,13 +59,16 @@ func (h *driver) inquire(ctx context.Context) {
 		return
 	}
 	why := "the cluster cannot be reached, or cannot reach it"
-	if err == nil {
+	if found.GetDesktop().GetPoweredOff() {
+		why = "it has powered off, and a new connection will start it"
+	} else if err == nil {
 		why = excuses[found.GetDesktop().GetState()]
 	} else if client.Refused(err) {
 		why = client.Message(err)
 	}
 	h.report(ctx, func() {
-		if h.silence.asking = false; h.gateway.Silence() >= silentAfter && why != h.silence.told {
+		silent := min(h.gateway.Silence(), clock.Now().Sub(clock.Time(h.woke.Load())))
+		if h.silence.asking = false; silent >= silentAfter && why != h.silence.told {
 			h.silence.told = why
 			h.notify(Event{Kind: Silent, Err: errors.New(why)})
 		}

@@ -121,6 +121,17 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 		{"disk at destination", destination.GetDisk()},
 		{"checksums", verdict(source, destination)},
 	})
+	if reboot := Reboot(m); reboot != "" {
+		show.Line(w, "WARNING: %s", reboot)
+	}
+}
+
+// Reboot says that the desktop lost its memory during the move, if it did.
+func Reboot(m *apiv1.Move) string {
+	if m.GetReboot() == nil {
+		return ""
+	}
+	return "the desktop rebooted during the move, and lost its memory: " + m.GetReboot().GetCause()
 }
 
 func verdict(source, destination *apiv1.Checksums) string {

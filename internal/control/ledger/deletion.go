@@ -85,7 +85,7 @@ func (c Trash) apply(t *txn) error {
 			d.Deletion.By, d.Deletion.At = was.By, was.At
 			return nil
 		}
-		d.Stopped, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, Stall{}, nil, nil
+		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
 		if m := d.Pending(); m != nil && m.Drain == 0 {
 			d.end(t.now, Cancelled, reasonDeleted)
 		}

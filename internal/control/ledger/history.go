@@ -35,6 +35,9 @@ type History struct {
 	Commute  Commute        `cbor:",omitzero"`
 	Deletion *Deletion      `cbor:",omitempty"` // replaced, never changed
 
+	// PoweredOff means that the desktop is stopped because its guest shut itself down.
+	PoweredOff bool `cbor:",omitempty"`
+
 	Marks map[aspect]mark `cbor:",omitempty"` // replaced, never changed
 
 	Access

@@ -96,7 +96,7 @@ func (d *Desktop) become(spec Spec) {
 	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Owed: d.Owed, Unlistings: d.Unlistings}
 }
 
-// SetPower starts or stops a desktop, in a new epoch on the same host.
+// SetPower is an operator's start or stop of a desktop.
 type SetPower struct {
 	Name string
 	On   bool
@@ -104,15 +104,8 @@ type SetPower struct {
 
 func (c SetPower) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
-		if d.Stopped != c.On {
-			return nil
-		}
-		d.Stopped, d.Crowded, d.Outage = !c.On, false, Stall{}
-		d.renew(t.Index)
-		if c.On && !d.Recovering() {
-			return t.seat(d, d.Host.Node, d.Replicas)
-		}
-		return nil
+		d.PoweredOff = false
+		return t.power(d, c.On)
 	})
 }
 

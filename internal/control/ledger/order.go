@@ -64,6 +64,8 @@ func aspects(c Command) (changes aspect, dependsOn []aspect) {
 			return aspectPower, []aspect{aspectDeletion, aspectPower}
 		}
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
+	case Wake:
+		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
 	case SetUser:
 		return aspectUser, []aspect{aspectDeletion, aspectUser}
 	case SetPin:

@@ -54,8 +54,10 @@ func (d *desktop) syncBoot() {
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
 	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.joined
 	switch {
+	case d.machine != nil && d.machine.PoweredOff() && d.ledger.Version < ledger.PowerOffSince:
+		d.machine.Kill() // and it boots again
 	case d.machine != nil && d.machine.PoweredOff():
-		d.machine.Kill()
+		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && mayHaveRun:
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
 	case rec.Started || d.creating:

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// PowerOffSince is the version from which a guest that shuts itself down stays off.
+const PowerOffSince = 2
+
+// ErrStoppedByOperator refuses a user the start of their desktop.
+var ErrStoppedByOperator = errors.New("was stopped by an operator, and only an operator can start it")
+
+// PowerOff is a host's word that the guest of Epoch has shut itself down.
+type PowerOff struct {
+	Name  string
+	Epoch cluster.Epoch
+}
+
+func (PowerOff) needs() int { return PowerOffSince }
+
+func (c PowerOff) apply(t *txn) error {
+	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
+		t.note(Event{Action: "desktop.powered-off", Subject: d.Name})
+		d.PoweredOff = true
+		return t.power(d, false)
+	})
+}
+
+// Wake is a user's start of a desktop. It undoes a PowerOff, and never an operator's stop.
+type Wake struct{ Name string }
+
+func (Wake) needs() int { return PowerOffSince }
+
+func (c Wake) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if err := d.ErrIfStoppedByOperator(); err != nil {
+			return err
+		}
+		d.PoweredOff = false
+		return t.power(d, true)
+	})
+}
+
+// ErrIfStoppedByOperator says why Wake would be refused, if it would.
+func (d *Desktop) ErrIfStoppedByOperator() error {
+	if d.Stopped && !d.PoweredOff {
+		return fmt.Errorf("desktop %s %w", d.Name, ErrStoppedByOperator)
+	}
+	return nil
+}
+
+// power starts or stops a desktop, in a new epoch on the same host, unless it is so already.
+func (t *txn) power(d *Desktop, on bool) error {
+	if d.Stopped != on {
+		return nil
+	}
+	d.Stopped, d.Crowded, d.Outage = !on, false, Stall{}
+	d.renew(t.Index)
+	if on && !d.Recovering() {
+		return t.seat(d, d.Host.Node, d.Replicas)
+	}
+	return nil
+}
+
+// RebootDuring returns a reboot that overlaps a move, if the record has one. The desktop then lost its memory on the way.
+func (d *Desktop) RebootDuring(m *Move) (Stall, bool) {
+	ongoing := m.Outcome == Pending
+	if o := d.Outage; o.Rebooted && (ongoing || !o.Ended.After(m.Ended)) {
+		return o, true
+	}
+	for _, s := range d.Stalls {
+		if s.Rebooted && s.Ended.After(m.Requested) && (ongoing || !s.Ended.Add(-s.Length).After(m.Ended)) {
+			return s, true
+		}
+	}
+	return Stall{}, false
+}

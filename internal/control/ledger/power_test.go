@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAUserUndoesOnlyTheGuestsOwnShutdown(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	first := f.create("ann")
+	powerOff := func(d *Desktop) error { return f.commit(f.batch(d.Host.Node, PowerOff{"ann", d.Epoch}))[0] }
+	require.NoError(t, powerOff(first))
+	require.True(t, f.Desktop("ann").Stopped)
+	f.do(Wake{"ann"})
+	require.ErrorIs(t, powerOff(first), ErrStale, "a late word stopped the next boot")
+	require.False(t, f.Desktop("ann").Stopped)
+
+	for _, orders := range [][]Command{{SetPower{Name: "ann"}}, {Trash{Name: "ann", For: time.Hour}, Undelete{Name: "ann"}}} {
+		require.NoError(t, powerOff(f.Desktop("ann")))
+		for _, c := range orders {
+			f.do(c)
+		}
+		require.ErrorIs(t, f.try(Wake{"ann"}), ErrStoppedByOperator)
+		f.do(SetPower{Name: "ann", On: true})
+	}
+}
+
+func TestOnlyARebootThatOverlapsAMoveCountsAgainstIt(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	move := &Move{Outcome: Arrived, Requested: at(10), Ended: at(20)}
+	reboot := func(from, to int64) History {
+		return History{Stalls: []Stall{{Ended: at(to), Length: at(to).Sub(at(from)), Rebooted: true}}}
+	}
+	for name, c := range map[string]struct {
+		Desktop
+		counts bool
+	}{
+		"before":             {Desktop{History: reboot(5, 9)}, false},
+		"during":             {Desktop{History: reboot(12, 15)}, true},
+		"across the arrival": {Desktop{History: reboot(19, 30)}, true},
+		"after":              {Desktop{History: reboot(21, 30)}, false},
+		"still under way":    {Desktop{Outage: Stall{Ended: at(19), Rebooted: true}}, true},
+		"a later one is":     {Desktop{Outage: Stall{Ended: at(21), Rebooted: true}}, false},
+		"a mere stall":       {Desktop{History: History{Stalls: []Stall{{Ended: at(15)}}}}, false},
+	} {
+		_, counts := c.RebootDuring(move)
+		require.Equal(t, c.counts, counts, name)
+	}
+}
