@@ -14,13 +14,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
 
-// The bounds on what strangers can make a node do. Handshakes take at most one core, and hold up no client that has a link.
+// The bounds on what strangers can make a node do. Handshakes take at most one core, and hold up no client that has a channel.
 const (
 	maxHellos   = 256  // waiting for that core
-	maxUnproven = 4096 // links that are not open; the oldest gives way
+	maxUnproven = 4096 // channels that are not open; the oldest gives way
 	maxEntering = 1024 // tokens being checked
 	maxEach     = 32   // of those, from one IP address
-	maxLinks    = 32 << 10
+	maxChannels = 32 << 10
 )
 
 type hello struct {
@@ -47,7 +47,7 @@ func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 			default:
 			}
 		case access.Sealed:
-			if l := g.link(id); l == nil || l.address != from {
+			if l := g.channel(id); l == nil || l.address != from {
 				g.write(access.Note(access.Stranger, id), from)
 			} else if m, err := l.Open(buffer[:n]); err == nil {
 				g.hear(ctx, l, m)
@@ -60,7 +60,7 @@ func (g *Gateway) write(datagram []byte, to netip.AddrPort) {
 	_, _ = g.cfg.Socket.WriteToUDPAddrPort(datagram, to) // a failure is one more lost packet
 }
 
-func (g *Gateway) tell(l *link, m access.Message) { g.write(l.Seal(m), l.address) }
+func (g *Gateway) tell(l *clientChannel, m access.Message) { g.write(l.Seal(m), l.address) }
 
 // welcome answers handshakes until ctx ends.
 func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
@@ -69,7 +69,7 @@ func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
 		select {
 		case h := <-hellos:
 			keys, welcome, err := access.Answer(secret, public[:], access.ID(rand.Uint64()), h.datagram)
-			if err == nil && g.add(&link{Link: keys, address: h.from, heard: time.Now()}) {
+			if err == nil && g.add(&clientChannel{Channel: keys, address: h.from, heard: time.Now()}) {
 				g.write(welcome, h.from)
 			}
 		case <-ctx.Done():
@@ -78,23 +78,23 @@ func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
 	}
 }
 
-func (g *Gateway) add(l *link) bool {
+func (g *Gateway) add(l *clientChannel) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	place := &g.newest[g.made%maxUnproven]
-	if old := g.links[*place]; old != nil && old.stage != open {
-		delete(g.links, *place)
+	if old := g.channels[*place]; old != nil && old.stage != open {
+		delete(g.channels, *place)
 	}
-	if len(g.links) >= maxLinks {
+	if len(g.channels) >= maxChannels {
 		return false
 	}
-	g.links[l.ID], *place = l, l.ID
+	g.channels[l.ID], *place = l, l.ID
 	g.made++
 	return true
 }
 
 // hear acts on a client's message.
-func (g *Gateway) hear(ctx context.Context, l *link, m access.Message) {
+func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) {
 	g.mu.Lock()
 	stage, refusal, from := l.stage, l.refusal, l.address.Addr()
 	if stage == open {
@@ -123,7 +123,7 @@ func (g *Gateway) hear(ctx context.Context, l *link, m access.Message) {
 }
 
 // enter checks a client's token, and finds its desktop. One that cannot be found now is looked for again.
-func (g *Gateway) enter(ctx context.Context, l *link, token string) {
+func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	id, err := g.cfg.Admit(ctx, token, l.desktop)
 	var host cluster.Node
 	if err == nil {

@@ -65,11 +65,11 @@ type Gateway struct {
 	tasks sync.WaitGroup // started only by the reader of the socket
 	host  host
 
-	mu        sync.Mutex // guards links, and the fields of each that say so
-	links     map[access.ID]*link
-	newest    [maxUnproven]access.ID // the latest links to be made, in a ring
+	mu        sync.Mutex // guards channels, and the fields of each that say so
+	channels  map[access.ID]*clientChannel
+	newest    [maxUnproven]access.ID // the latest channels to be made, in a ring
 	made      int
-	entered   int // links whose token is being checked
+	entered   int // channels whose token is being checked
 	enteredBy map[netip.Addr]int
 }
 
@@ -88,7 +88,7 @@ func Listen(address string) (*net.UDPConn, error) {
 
 // New returns a Gateway, which serves as a host at once and takes clients while it runs.
 func New(cfg Config) *Gateway {
-	return &Gateway{cfg: cfg, self: cfg.Identity.Node(), links: map[access.ID]*link{}, enteredBy: map[netip.Addr]int{}, host: newHost()}
+	return &Gateway{cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost()}
 }
 
 // Run takes clients until ctx ends, which is no error. It closes the socket.
@@ -129,7 +129,7 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 	case output:
 		g.passOut(from, m)
 	case refused:
-		g.cut(m.link, m.desktop, access.Message{Verb: m.verb, Body: m.body})
+		g.cut(m.channel, m.desktop, access.Message{Verb: m.verb, Body: m.body})
 	}
 }
 

@@ -34,9 +34,9 @@ func TestInputReachesTheHeirInAFreezeAndStaleOutputIsDropped(t *testing.T) {
 	next.inside.Send(route, []byte("arrived"))
 	require.Equal(t, carried(heir, "arrived"), c.hear())
 
-	link, _, _ := decodeRoute(route)
-	r.nodes[source].send(entry, relay{kind: output, link: link, desktop: "alice", epoch: 1, body: []byte("stale")})
-	r.nodes[heir].send(entry, relay{kind: output, link: link, desktop: "bob", epoch: 9, body: []byte("another's")})
+	channel, _, _ := decodeRoute(route)
+	r.nodes[source].send(entry, relay{kind: output, channel: channel, desktop: "alice", epoch: 1, body: []byte("stale")})
+	r.nodes[heir].send(entry, relay{kind: output, channel: channel, desktop: "bob", epoch: 9, body: []byte("another's")})
 	c.say(access.Carry, "", "after")
 	next.inside.Send(next.expect("after"), []byte("current"))
 	require.Equal(t, carried(heir, "current"), c.hear())
@@ -67,7 +67,7 @@ func TestASilentDesktopIsLookedFor(t *testing.T) {
 		case <-tick:
 			c.say(access.Carry, "", "anyone?")
 		case <-found:
-			m, err := c.link.Open(c.read())
+			m, err := c.channel.Open(c.read())
 			require.NoError(t, err)
 			require.Equal(t, access.Pending, m.Verb)
 			return
@@ -85,7 +85,7 @@ func TestThePacketThatStartsASearchReachesTheDesktop(t *testing.T) {
 	}
 	g := r.nodes[entry]
 	g.mu.Lock()
-	g.links[c.link.ID].asking = time.Now().Add(-lookAfter)
+	g.channels[c.channel.ID].asking = time.Now().Add(-lookAfter)
 	g.mu.Unlock()
 	c.say(access.Carry, "", "the last for a second")
 	rebooted.expect("the last for a second")
@@ -107,7 +107,7 @@ func TestNothingPassesWithoutAGoodToken(t *testing.T) {
 	alice.expect("legitimate")
 }
 
-func TestEitherNodeThatKnowsOfARevocationCutsTheLink(t *testing.T) {
+func TestEitherNodeThatKnowsOfARevocationCutsTheChannel(t *testing.T) {
 	for _, node := range []cluster.Node{entry, source} {
 		r := newRig(t)
 		r.guest(source, 1)
@@ -149,16 +149,16 @@ func TestUnprovenLinksGiveWayAndSilentOnesAreForgotten(t *testing.T) {
 	r := newRig(t)
 	c, g := r.user(), r.nodes[entry]
 	for id := range access.ID(2 * maxUnproven) {
-		require.True(t, g.add(&link{Link: &access.Link{ID: id + 1}, heard: time.Now()}))
+		require.True(t, g.add(&clientChannel{Channel: &access.Channel{ID: id + 1}, heard: time.Now()}))
 	}
 	g.mu.Lock()
-	count, kept := len(g.links), g.links[c.link.ID]
-	kept.heard = kept.heard.Add(-linkTimeout)
+	count, kept := len(g.channels), g.channels[c.channel.ID]
+	kept.heard = kept.heard.Add(-channelTimeout)
 	g.mu.Unlock()
 	require.Equal(t, maxUnproven+1, count)
 	g.sweep()
 	c.say(access.Carry, "", "back again")
-	require.Equal(t, access.Note(access.Stranger, c.link.ID), c.read())
+	require.Equal(t, access.Note(access.Stranger, c.channel.ID), c.read())
 }
 
 func TestOnlyTrafficBetweenSitesIsCounted(t *testing.T) {
@@ -174,7 +174,7 @@ func TestOnlyTrafficBetweenSitesIsCounted(t *testing.T) {
 
 func FuzzRelay(f *testing.F) {
 	for kind := range refused {
-		f.Add(relay{kind: kind + 1, link: 7, desktop: "alice", token: pki.TokenID{1}, gateway: entry, epoch: 3, body: []byte("body")}.encode())
+		f.Add(relay{kind: kind + 1, channel: 7, desktop: "alice", token: pki.TokenID{1}, gateway: entry, epoch: 3, body: []byte("body")}.encode())
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		m, err := decodeRelay(payload)
@@ -184,10 +184,10 @@ func FuzzRelay(f *testing.F) {
 		again, err := decodeRelay(m.encode())
 		require.NoError(t, err)
 		require.Equal(t, m, again)
-		route := encodeRoute(m.link, m.gateway)
+		route := encodeRoute(m.channel, m.gateway)
 		require.LessOrEqual(t, len(route), session.MaxRoute)
-		if link, gateway, ok := decodeRoute(route); ok {
-			require.Equal(t, m.link, link)
+		if channel, gateway, ok := decodeRoute(route); ok {
+			require.Equal(t, m.channel, channel)
 			require.Equal(t, m.gateway, gateway)
 		}
 	})

@@ -60,8 +60,8 @@ func (g *Gateway) Carry(machine guest.Guest) {
 		if err != nil {
 			return
 		}
-		if link, gateway, ok := decodeRoute(route); ok {
-			if rate := g.send(gateway, relay{kind: output, link: link, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
+		if channel, gateway, ok := decodeRoute(route); ok {
+			if rate := g.send(gateway, relay{kind: output, channel: channel, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
 				machine.Port().Send(route, session.Advise(packet, rate))
 			}
 		}
@@ -93,12 +93,12 @@ func (g *Gateway) deliver(m relay) {
 	if !passed {
 		if err := g.cfg.Check(m.desktop, m.token); err != nil {
 			refusal := access.Refusal(err)
-			g.send(m.gateway, relay{kind: refused, link: m.link, desktop: m.desktop, verb: refusal.Verb, body: refusal.Body})
+			g.send(m.gateway, relay{kind: refused, channel: m.channel, desktop: m.desktop, verb: refusal.Verb, body: refusal.Body})
 			return
 		}
 		h.edit(func() { h.passed[key] = true })
 	}
-	route := encodeRoute(m.link, m.gateway)
+	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {
 		machine.Port().Send(route, m.body)
 	}

@@ -22,10 +22,10 @@ const (
 
 // A relay is a message between two nodes:
 //
-//	kind  link  desktop  ...  body
+//	kind  channel  desktop  ...  body
 type relay struct {
 	kind    relayKind
-	link    access.ID
+	channel access.ID
 	desktop string
 	token   pki.TokenID
 	gateway cluster.Node
@@ -35,7 +35,7 @@ type relay struct {
 }
 
 func (m relay) encode() []byte {
-	p := field.AppendText(field.AppendNumbers(make([]byte, 0, 128+len(m.body)), uint64(m.kind), uint64(m.link)), m.desktop)
+	p := field.AppendText(field.AppendNumbers(make([]byte, 0, 128+len(m.body)), uint64(m.kind), uint64(m.channel)), m.desktop)
 	switch m.kind {
 	case input:
 		p = field.AppendText(p, m.token[:])
@@ -51,7 +51,7 @@ func (m relay) encode() []byte {
 
 func decodeRelay(p []byte) (relay, error) {
 	r := field.Reader{Rest: p}
-	m := relay{kind: relayKind(r.Number(uint64(refused))), link: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
+	m := relay{kind: relayKind(r.Number(uint64(refused))), channel: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
 	switch m.kind {
 	case input:
 		copy(m.token[:], r.Text(len(m.token)))
@@ -67,12 +67,12 @@ func decodeRelay(p []byte) (relay, error) {
 	return m, r.Err
 }
 
-// A route is how a guest names a client: a link, in eight bytes, and then its gateway.
-func encodeRoute(link access.ID, gateway cluster.Node) []byte {
-	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(gateway)), uint64(link)), gateway...)
+// A route is how a guest names a client: a channel, in eight bytes, and then its gateway.
+func encodeRoute(channel access.ID, gateway cluster.Node) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(gateway)), uint64(channel)), gateway...)
 }
 
-func decodeRoute(route []byte) (link access.ID, gateway cluster.Node, ok bool) {
+func decodeRoute(route []byte) (channel access.ID, gateway cluster.Node, ok bool) {
 	if len(route) <= 8 {
 		return 0, "", false
 	}

@@ -130,8 +130,8 @@ func (p *puppet) expect(packet string) []byte {
 // A caller speaks to the entry's gateway, one datagram at a time.
 type caller struct {
 	*rig
-	socket net.Conn
-	link   *access.Link
+	socket  net.Conn
+	channel *access.Channel
 }
 
 func (r *rig) caller() *caller {
@@ -160,19 +160,19 @@ func (c *caller) shake() (hello []byte) {
 	greeting, err := access.Greet(key[:])
 	require.NoError(c, err)
 	c.write(greeting.Hello)
-	c.link, err = greeting.Finish(c.read())
+	c.channel, err = greeting.Finish(c.read())
 	require.NoError(c, err)
 	return greeting.Hello
 }
 
 func (c *caller) say(verb access.Verb, name, body string) []byte {
-	return c.write(c.link.Seal(access.Message{Verb: verb, Name: name, Body: []byte(body)}))
+	return c.write(c.channel.Seal(access.Message{Verb: verb, Name: name, Body: []byte(body)}))
 }
 
 // hear returns the next message that is not Pending.
 func (c *caller) hear() access.Message {
 	for {
-		m, err := c.link.Open(c.read())
+		m, err := c.channel.Open(c.read())
 		if require.NoError(c, err); m.Verb != access.Pending {
 			return m
 		}

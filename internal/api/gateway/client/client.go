@@ -1,7 +1,7 @@
 // Package client is a user's end of the connections to one desktop.
 //
 // They go through one gateway at a time. When that falls silent, cannot reach the desktop, forgets the client or sees it
-// at a new address, the Client makes a link with another of the same site, and the connections notice only a delay.
+// at a new address, the Client makes a channel with another of the same site, and the connections notice only a delay.
 // At the desktop's own site it prefers the desktop's own node, which saves a hop each way.
 package client
 
@@ -74,10 +74,10 @@ type Client struct {
 
 	mu       sync.Mutex // guards the rest, and the pipes of the connections
 	session  *session.Client
-	link     *link
+	channel  *gatewayChannel
 	wakeAt   clock.Time // of the timer
 	deferred int        // calls of do since the last that sent
-	mending  bool       // a link is being made to replace this one
+	mending  bool       // a channel is being made to replace this one
 	host     cluster.Node
 	place    Place
 	moved    chan struct{}
@@ -143,7 +143,7 @@ func (c *Client) do(f func()) {
 	}
 	c.deferred = 0
 	now := clock.Now()
-	c.session.Step(now, func(packet []byte) { c.link.carry(now, packet) })
+	c.session.Step(now, func(packet []byte) { c.channel.carry(now, packet) })
 	c.review(now)
 	if deadline := c.session.Deadline(); c.wakeAt == 0 || deadline < c.wakeAt {
 		c.wakeAt = deadline
@@ -163,7 +163,7 @@ func notify(signal chan<- struct{}) {
 }
 
 // hear acts on a message that came by l, with the lock held.
-func (c *Client) hear(l *link, m access.Message) {
+func (c *Client) hear(l *gatewayChannel, m access.Message) {
 	l.unanswered = 0
 	if err := m.Err(); err != nil {
 		c.stop(fmt.Errorf("%w: %w", ErrRevoked, err))
@@ -186,7 +186,7 @@ func (c *Client) stop(err error) {
 	if c.life.Err() == nil {
 		c.end(err)
 		c.session.Fail(err)
-		c.link.socket.Close()
+		c.channel.socket.Close()
 	}
 }
 
@@ -194,7 +194,7 @@ func (c *Client) stop(err error) {
 func (c *Client) Gateway() cluster.Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.link.node
+	return c.channel.node
 }
 
 // Place returns where the desktop was last heard from, which is zero at first, and a channel that is closed when that changes.
@@ -234,7 +234,7 @@ func (c *Client) Close() error {
 	case <-time.After(linger):
 	}
 	c.do(func() {
-		c.link.carry(clock.Now(), c.session.Farewell())
+		c.channel.carry(clock.Now(), c.session.Farewell())
 		c.stop(net.ErrClosed)
 	})
 	c.workers.Wait()

@@ -20,7 +20,7 @@ const (
 	// nextAfter is how long a gateway has to answer before the site's next is tried as well.
 	nextAfter = 150 * time.Millisecond
 
-	// mendEvery spaces the attempts to replace a link.
+	// mendEvery spaces the attempts to replace a channel.
 	mendEvery = 100 * time.Millisecond
 )
 
@@ -71,7 +71,7 @@ func (c *Client) Use(ctx context.Context, site cluster.Site) error {
 	if err != nil {
 		return err
 	}
-	return c.relink(ctx, gateways, nil)
+	return c.reconnect(ctx, gateways, nil)
 }
 
 // lineUp returns a site's gateways in random order, but for any that is named to go first or last.
@@ -87,10 +87,10 @@ func (c *Client) lineUp(site cluster.Site, first, last cluster.Node) ([]*apiv1.G
 	return gateways, nil
 }
 
-// review starts replacing a link that has failed, or that the host's own could better. The lock is held.
-// The link goes on being used meanwhile.
+// review starts replacing a channel that has failed, or that the host's own could better. The lock is held.
+// The channel goes on being used meanwhile.
 func (c *Client) review(now clock.Time) {
-	old, failed := c.link, c.link.failed(now)
+	old, failed := c.channel, c.channel.failed(now)
 	if c.mending || !failed && (c.host.Site() != old.node.Site() || c.host == old.node || c.host == old.passedOver) {
 		return
 	}
@@ -102,7 +102,7 @@ func (c *Client) review(now clock.Time) {
 	}
 	c.mending = true
 	c.workers.Go(func() {
-		if err := c.relink(c.life, gateways, old); errors.Is(err, ErrRevoked) {
+		if err := c.reconnect(c.life, gateways, old); errors.Is(err, ErrRevoked) {
 			c.do(func() { c.stop(err) })
 		}
 		_ = clock.Sleep(c.life, mendEvery) // a Client that has ended mends nothing
@@ -110,24 +110,24 @@ func (c *Client) review(now clock.Time) {
 	})
 }
 
-// relink makes a link and puts it in use. If it is to replace a certain one, it does so only while that is in use.
-func (c *Client) relink(ctx context.Context, gateways []*apiv1.Gateway, replaces *link) error {
-	l, err := race(ctx, gateways, nextAfter, c.connect, func(spare *link) { spare.socket.Close() })
+// reconnect makes a channel and puts it in use. If it is to replace a certain one, it does so only while that is in use.
+func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, replaces *gatewayChannel) error {
+	l, err := race(ctx, gateways, nextAfter, c.connect, func(spare *gatewayChannel) { spare.socket.Close() })
 	if err != nil {
 		return err
 	}
 	c.do(func() {
-		if err = c.Err(); err != nil || replaces != nil && replaces != c.link {
+		if err = c.Err(); err != nil || replaces != nil && replaces != c.channel {
 			l.socket.Close()
 			return
 		}
 		if replaces != nil && replaces.stranded(clock.Now()) {
 			l.patience = min(2*replaces.patience, mostPatience)
 		}
-		if c.link != nil {
-			c.link.socket.Close()
+		if c.channel != nil {
+			c.channel.socket.Close()
 		}
-		c.link = l
+		c.channel = l
 		c.session.Reroute(clock.Now())
 		c.workers.Go(func() { c.listen(l) })
 	})

@@ -1,8 +1,8 @@
 // Package access is the protocol between a client and a gateway, over UDP.
 //
-// A client that knows a gateway's public key makes a Link with it by a Noise NK handshake, and then shows
-// its token. The link is bound to the address that completed the handshake, and only that address is ever
-// sent more than it has sent. A gateway that forgets a link, or a client that moves, simply makes another.
+// A client that knows a gateway's public key makes a Channel with it by a Noise NK handshake, and then shows
+// its token. The channel is bound to the address that completed the handshake, and only that address is ever
+// sent more than it has sent. A gateway that forgets a channel, or a client that moves, simply makes another.
 //
 // Each datagram starts with a byte of version and a byte of Kind.
 package access
@@ -30,7 +30,7 @@ const (
 	shakeSize  = headSize + 32 + idSize + tagSize
 )
 
-// A Kind is a kind of datagram. Those that a gateway answers without a link get no longer an answer, of a kind that nobody answers.
+// A Kind is a kind of datagram. Those that a gateway answers without a channel get no longer an answer, of a kind that nobody answers.
 type Kind uint8
 
 // The kinds, with what follows each.
@@ -38,12 +38,12 @@ const (
 	Probe    Kind = iota + 1 // an ID that the client draws
 	Echo                     // the same ID
 	Hello                    // the client's half of the handshake, padded to the length of the gateway's
-	Welcome                  // the gateway's half, which gives the link's ID
-	Sealed                   // link:8  counter:8  a Message, encrypted
-	Stranger                 // the ID of a link that the gateway does not have at this address; anyone could forge it
+	Welcome                  // the gateway's half, which gives the channel's ID
+	Sealed                   // channel:8  counter:8  a Message, encrypted
+	Stranger                 // the ID of a channel that the gateway does not have at this address; anyone could forge it
 )
 
-// An ID names a probe or a link.
+// An ID names a probe or a channel.
 type ID uint64
 
 var errForeign = errors.New("the datagram is forged, damaged or repeated")
@@ -91,18 +91,18 @@ func Greet(key []byte) (*Greeting, error) {
 	return &Greeting{hello, state}, err
 }
 
-// Finish returns the link that a Welcome grants.
-func (g *Greeting) Finish(welcome []byte) (*Link, error) {
+// Finish returns the channel that a Welcome grants.
+func (g *Greeting) Finish(welcome []byte) (*Channel, error) {
 	id, out, in, err := g.state.ReadMessage(nil, welcome[headSize:])
 	if err != nil {
 		return nil, err
 	}
-	return &Link{ID: ID(binary.BigEndian.Uint64(id)), out: out.Cipher(), in: in.Cipher()}, nil
+	return &Channel{ID: ID(binary.BigEndian.Uint64(id)), out: out.Cipher(), in: in.Cipher()}, nil
 }
 
-// Answer returns a gateway's end of a new link, and the Welcome for a Hello. Each link has keys of its
+// Answer returns a gateway's end of a new channel, and the Welcome for a Hello. Each channel has keys of its
 // own, so a Hello that is replayed makes one that nobody can use.
-func Answer(secret, public []byte, id ID, hello []byte) (link *Link, welcome []byte, err error) {
+func Answer(secret, public []byte, id ID, hello []byte) (channel *Channel, welcome []byte, err error) {
 	state, err := handshake(noise.Config{StaticKeypair: noise.DHKey{Private: secret, Public: public}})
 	if err != nil {
 		return nil, nil, err
@@ -114,11 +114,11 @@ func Answer(secret, public []byte, id ID, hello []byte) (link *Link, welcome []b
 	if err != nil {
 		return nil, nil, err
 	}
-	return &Link{ID: id, out: out.Cipher(), in: in.Cipher()}, welcome, nil
+	return &Channel{ID: id, out: out.Cipher(), in: in.Cipher()}, welcome, nil
 }
 
-// A Link is one end's keys. Seal is safe for concurrent use, and Open is for one goroutine at a time.
-type Link struct {
+// A Channel is one end's keys. Seal is safe for concurrent use, and Open is for one goroutine at a time.
+type Channel struct {
 	ID      ID
 	out, in noise.Cipher
 	sealed  atomic.Uint64
@@ -126,18 +126,18 @@ type Link struct {
 }
 
 // Seal returns a datagram that holds m.
-func (l *Link) Seal(m Message) []byte {
-	counter := l.sealed.Add(1)
+func (c *Channel) Seal(m Message) []byte {
+	counter := c.sealed.Add(1)
 	p := make([]byte, 0, sealedHead+m.size()+tagSize)
-	p = m.append(binary.BigEndian.AppendUint64(appendHead(p, Sealed, l.ID), counter))
-	return l.out.Encrypt(p[:sealedHead], counter, p[:sealedHead], p[sealedHead:])
+	p = m.append(binary.BigEndian.AppendUint64(appendHead(p, Sealed, c.ID), counter))
+	return c.out.Encrypt(p[:sealedHead], counter, p[:sealedHead], p[sealedHead:])
 }
 
 // Open returns the message in a Sealed datagram, unless it has done so before. It decrypts in place.
-func (l *Link) Open(p []byte) (Message, error) {
+func (c *Channel) Open(p []byte) (Message, error) {
 	counter := binary.BigEndian.Uint64(p[headSize+idSize:])
-	body, err := l.in.Decrypt(p[sealedHead:sealedHead], counter, p[:sealedHead], p[sealedHead:])
-	if err != nil || !l.opened.Admit(counter) {
+	body, err := c.in.Decrypt(p[sealedHead:sealedHead], counter, p[:sealedHead], p[sealedHead:])
+	if err != nil || !c.opened.Admit(counter) {
 		return Message{}, errForeign
 	}
 	return decodeMessage(body)

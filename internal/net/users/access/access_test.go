@@ -20,7 +20,7 @@ func keys(t testing.TB) (secret, public []byte) {
 	return key.Bytes(), key.PublicKey().Bytes()
 }
 
-func linked(t testing.TB) (client, gateway *Link) {
+func connected(t testing.TB) (client, gateway *Channel) {
 	secret, public := keys(t)
 	greeting, err := Greet(public)
 	require.NoError(t, err)
@@ -34,7 +34,7 @@ func linked(t testing.TB) (client, gateway *Link) {
 }
 
 func TestALinkOpensEachMessageOnceAndOnlyAsSealed(t *testing.T) {
-	client, gateway := linked(t)
+	client, gateway := connected(t)
 	sent := Message{Login, "alice", []byte("a secret")}
 	datagram := client.Seal(sent)
 	require.NotContains(t, string(datagram), "secret")
@@ -63,7 +63,7 @@ func TestOnlyTheGatewayWithTheKeyCanAnswer(t *testing.T) {
 }
 
 func TestTheLongestMessagesFit(t *testing.T) {
-	client, _ := linked(t)
+	client, _ := connected(t)
 	for _, size := range []int{MaxToken, session.MaxPacket} {
 		kind, _ := Peek(client.Seal(Message{Carry, strings.Repeat("n", MaxName), make([]byte, size)}))
 		require.Equal(t, Sealed, kind)
@@ -83,7 +83,7 @@ func TestARefusalKeepsItsCause(t *testing.T) {
 
 func FuzzDatagram(f *testing.F) {
 	secret, public := keys(f)
-	client, gateway := linked(f)
+	client, gateway := connected(f)
 	f.Add(Note(Probe, 1))
 	f.Add(append([]byte{version, byte(Hello)}, make([]byte, shakeSize-headSize)...))
 	f.Add(append([]byte{version, byte(Welcome)}, make([]byte, shakeSize-headSize)...))

@@ -26,12 +26,12 @@ const (
 	Pending                 // the gateway is there, and is waiting for other nodes
 	Granted
 	Carry  // from the gateway, the node that runs the desktop; a packet between the client and the desktop
-	Denied // why, in words; the link is over
+	Denied // why, in words; the channel is over
 	Expired
 	Revoked
 )
 
-// A Message is what a link carries.
+// A Message is what a channel carries.
 //
 //	verb  name's length  name  body
 type Message struct {
@@ -53,7 +53,7 @@ func decodeMessage(p []byte) (Message, error) {
 	return m, r.Err
 }
 
-// Refusal returns the message that ends a link because of err.
+// Refusal returns the message that ends a channel because of err.
 func Refusal(err error) Message {
 	reason := []byte(err.Error())
 	m := Message{Verb: Denied, Body: reason[:min(len(reason), maxReason)]}

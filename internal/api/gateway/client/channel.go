@@ -35,9 +35,9 @@ const (
 
 var errSilent = errors.New("it does not answer")
 
-// A link is a socket to one gateway, which has accepted the token.
-type link struct {
-	*access.Link
+// A gatewayChannel is a socket to one gateway, which has accepted the token.
+type gatewayChannel struct {
+	*access.Channel
 	socket    net.Conn
 	node      cluster.Node
 	roundTrip time.Duration
@@ -51,7 +51,7 @@ type link struct {
 	patience   time.Duration
 }
 
-func (l *link) carry(now clock.Time, packet []byte) {
+func (l *gatewayChannel) carry(now clock.Time, packet []byte) {
 	if l.unanswered++; l.unanswered == 1 {
 		l.asking = now
 	}
@@ -60,16 +60,16 @@ func (l *link) carry(now clock.Time, packet []byte) {
 	}
 }
 
-func (l *link) failed(now clock.Time) bool {
+func (l *gatewayChannel) failed(now clock.Time) bool {
 	return l.broken || l.unanswered >= silentPackets && now.Sub(l.asking) > silentFor+2*l.roundTrip || l.stranded(now)
 }
 
-func (l *link) stranded(now clock.Time) bool {
+func (l *gatewayChannel) stranded(now clock.Time) bool {
 	return l.pending != 0 && now.Sub(l.pending) > l.patience
 }
 
-// listen passes on what comes by a link, until its socket is closed.
-func (c *Client) listen(l *link) {
+// listen passes on what comes by a channel, until its socket is closed.
+func (c *Client) listen(l *gatewayChannel) {
 	buffer := make([]byte, access.MaxDatagram+1)
 	for {
 		n, err := l.socket.Read(buffer)
@@ -106,9 +106,9 @@ func (c *Client) dial(ctx context.Context, g *apiv1.Gateway, use func(net.Conn) 
 	return nil
 }
 
-// connect makes a link with one gateway. It calls answered when that has shown that it is alive.
-func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func()) (*link, error) {
-	l := &link{node: cluster.Node(g.GetNode()), patience: leastPatience}
+// connect makes a channel with one gateway. It calls answered when that has shown that it is alive.
+func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func()) (*gatewayChannel, error) {
+	l := &gatewayChannel{node: cluster.Node(g.GetNode()), patience: leastPatience}
 	return l, c.dial(ctx, g, func(socket net.Conn) error {
 		l.socket = socket
 		if udp, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
@@ -127,7 +127,7 @@ func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func())
 	})
 }
 
-func (l *link) shake(key []byte) error {
+func (l *gatewayChannel) shake(key []byte) error {
 	greeting, err := access.Greet(key)
 	if err != nil {
 		return err
@@ -136,14 +136,14 @@ func (l *link) shake(key []byte) error {
 	defer func() { l.roundTrip = time.Since(began) }()
 	return ask(l.socket, func() []byte { return greeting.Hello }, func(answer []byte) (done bool, err error) {
 		if kind, _ := access.Peek(answer); kind == access.Welcome {
-			l.Link, err = greeting.Finish(answer)
+			l.Channel, err = greeting.Finish(answer)
 			return true, err
 		}
 		return false, nil
 	})
 }
 
-func (l *link) login(desktop, token string) error {
+func (l *gatewayChannel) login(desktop, token string) error {
 	question := func() []byte { return l.Seal(access.Message{Verb: access.Login, Name: desktop, Body: []byte(token)}) }
 	pending := false
 	hear := func(answer []byte) (bool, error) {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// linkTimeout is the silence after which a link is forgotten. A live client speaks every second.
-	linkTimeout = 15 * time.Second
+	// channelTimeout is the silence after which a channel is forgotten. A live client speaks every second.
+	channelTimeout = 15 * time.Second
 
 	// A desktop that has answered none of lookAfterPackets for lookAfter is looked for, and its client told that the
 	// gateway is not at fault. That is only for crashes and the like: a desktop that has moved says so itself.
@@ -31,12 +31,12 @@ const (
 	over
 )
 
-// A link is a client at one address.
-type link struct {
-	*access.Link
+// A clientChannel is a client at one address.
+type clientChannel struct {
+	*access.Channel
 	address netip.AddrPort
 
-	// Gateway.mu guards the rest. Once the link is open, desktop and token do not change.
+	// Gateway.mu guards the rest. Once the channel is open, desktop and token do not change.
 	stage   stage
 	heard   time.Time // when it was made, or last used while open
 	desktop string
@@ -50,17 +50,17 @@ type link struct {
 	looking    bool
 }
 
-func (g *Gateway) link(id access.ID) *link {
+func (g *Gateway) channel(id access.ID) *clientChannel {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.links[id]
+	return g.channels[id]
 }
 
 // Clients returns how many clients have been let in and are still heard from.
 func (g *Gateway) Clients() (n int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, l := range g.links {
+	for _, l := range g.channels {
 		if l.stage == open {
 			n++
 		}
@@ -69,7 +69,7 @@ func (g *Gateway) Clients() (n int) {
 }
 
 // passIn sends a client's packet toward its desktop.
-func (g *Gateway) passIn(ctx context.Context, l *link, packet []byte) {
+func (g *Gateway) passIn(ctx context.Context, l *clientChannel, packet []byte) {
 	g.mu.Lock()
 	if l.unanswered++; l.unanswered == 1 {
 		l.asking = l.heard
@@ -92,15 +92,15 @@ func (g *Gateway) passIn(ctx context.Context, l *link, packet []byte) {
 	}
 }
 
-func (g *Gateway) forward(l *link, host cluster.Node, packet []byte) {
-	if rate := g.send(host, relay{kind: input, link: l.ID, desktop: l.desktop, token: l.token, body: packet}); rate > 0 {
+func (g *Gateway) forward(l *clientChannel, host cluster.Node, packet []byte) {
+	if rate := g.send(host, relay{kind: input, channel: l.ID, desktop: l.desktop, token: l.token, body: packet}); rate > 0 {
 		g.tell(l, access.Message{Verb: access.Carry, Body: session.Advise(packet, rate)})
 	}
 }
 
 // look asks the directory where a silent desktop is. A word from the desktop itself meanwhile is worth more.
 // A new host is sent the packet at once, since the client's next may be a second away.
-func (g *Gateway) look(ctx context.Context, l *link, packet []byte) {
+func (g *Gateway) look(ctx context.Context, l *clientChannel, packet []byte) {
 	host, err := g.cfg.Find(ctx, l.desktop)
 	g.mu.Lock()
 	moved := err == nil && l.unanswered >= lookAfterPackets && host != l.host
@@ -116,7 +116,7 @@ func (g *Gateway) look(ctx context.Context, l *link, packet []byte) {
 // passOut sends a desktop's packet to its client, unless the desktop has been heard from in a later epoch.
 func (g *Gateway) passOut(from cluster.Node, m relay) {
 	g.mu.Lock()
-	l := g.links[m.link]
+	l := g.channels[m.channel]
 	current := l != nil && l.stage == open && l.desktop == m.desktop && m.epoch >= l.epoch
 	if current {
 		l.host, l.epoch, l.unanswered = from, m.epoch, 0
@@ -127,10 +127,10 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	}
 }
 
-// cut ends a link. It is kept for a while, to repeat why.
+// cut ends a channel. It is kept for a while, to repeat why.
 func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 	g.mu.Lock()
-	l := g.links[id]
+	l := g.channels[id]
 	if l == nil || l.desktop != desktop || l.stage == over {
 		g.mu.Unlock()
 		return
@@ -144,13 +144,13 @@ func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 	g.tell(l, refusal)
 }
 
-// sweep forgets the links that are silent, and cuts those whose tokens have ended.
+// sweep forgets the channels that are silent, and cuts those whose tokens have ended.
 func (g *Gateway) sweep() {
-	var live []*link
+	var live []*clientChannel
 	g.mu.Lock()
-	for id, l := range g.links {
-		if time.Since(l.heard) > linkTimeout {
-			delete(g.links, id)
+	for id, l := range g.channels {
+		if time.Since(l.heard) > channelTimeout {
+			delete(g.channels, id)
 		} else if l.stage == open {
 			live = append(live, l)
 		}
