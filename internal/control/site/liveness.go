@@ -19,12 +19,16 @@ type Heartbeat struct {
 }
 
 // The failure detector is how a leader judges its site's nodes. It judges only when its own lease has just been
-// renewed, and starts its clocks again after any break, so time without a quorum never counts (X3).
+// renewed, and starts its clocks again if that has lapsed, so time without a quorum never counts (X3).
+//
+// Every node keeps the clocks, so that a new leader goes on from where the last left off. A follower
+// takes the ledger's word for the nodes that are up, and the others send their heartbeats to all.
 type failureDetector struct {
-	a       *Agent
-	term    uint64
-	renewed clock.Time
-	pulses  map[cluster.Node]*pulse
+	a         *Agent
+	term      uint64
+	renewed   clock.Time
+	listening clock.Time // since when it has led without a break
+	pulses    map[cluster.Node]*pulse
 
 	following int // changes to the roster that are on their way into the ledger
 }
@@ -33,18 +37,21 @@ type pulse struct {
 	joined   uint64
 	heard    clock.Time
 	well     clock.Time
-	answered bool // since the clocks were started
+	answered bool // since the leader began to listen
+	vouched  bool // the ledger had it as up at this follower's last renewal
 	judging  bool
 }
 
 func (w *failureDetector) leased() {
 	a, now := w.a, w.a.now()
-	if leader := a.member.Leader(); leader != "" {
-		a.Send(leader, Heartbeat{Joined: a.joined, Sick: a.DiskError() != nil})
+	w.beat()
+	if w.pulses == nil || a.leasedSince > w.renewed {
+		w.pulses = map[cluster.Node]*pulse{}
 	}
 	term, leading := a.member.Leading()
 	if !leading || term != w.term || now.Sub(w.renewed) > downAfter/2 {
-		w.term, w.pulses = term, map[cluster.Node]*pulse{}
+		w.term, w.listening = term, now
+		w.follow()
 	}
 	if w.renewed = now; !leading {
 		return
@@ -54,6 +61,33 @@ func (w *failureDetector) leased() {
 		w.judge(node)
 	}
 	a.cfg.Loop.After(0, func() { a.member.Rebalance(w.fitness) })
+}
+
+func (w *failureDetector) beat() {
+	a := w.a
+	beat, up := Heartbeat{Joined: a.joined, Sick: a.DiskError() != nil}, a.ledger.Live(a.cfg.Self)
+	for _, node := range a.cfg.Roster.Nodes(a.site()) {
+		if node == a.member.Leader() || !up {
+			a.Send(node, beat)
+		}
+	}
+}
+
+// follow sets the clocks by what leaders have recorded.
+func (w *failureDetector) follow() {
+	now := w.a.now()
+	for _, node := range w.a.cfg.Roster.Nodes(w.a.site()) {
+		p, n := w.pulse(node), w.a.ledger.Nodes[node]
+		up := n.Health == ledger.Up
+		switch {
+		case up:
+			p.heard, p.well = now, now
+		case p.vouched && !p.answered: // it has just been marked down; the leader's date is believed only as far as that allows
+			p.heard = now.Add(-min(max(w.a.cfg.Loop.Wall().Sub(n.Heard), downAfter), downAfter+2*consensus.Renewal))
+			p.well = p.heard
+		}
+		p.answered, p.vouched = false, up
+	}
 }
 
 func (w *failureDetector) pulse(node cluster.Node) *pulse {
@@ -79,7 +113,11 @@ func (w *failureDetector) heard(node cluster.Node, h Heartbeat) {
 func (w *failureDetector) judge(node cluster.Node) {
 	a, p := w.a, w.pulse(node)
 	was, silent := a.ledger.Nodes[node].Health, a.now().Sub(p.heard)
+	if listened := a.now().Sub(w.listening); listened < downAfter { // the node may not have found this leader yet
+		silent = min(silent, listened)
+	}
 	health := ledger.Up
+	p.vouched = false
 	switch {
 	case silent >= a.cfg.FailoverAfter:
 		health = ledger.Gone

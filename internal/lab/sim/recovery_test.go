@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
@@ -292,5 +293,19 @@ func TestLargerSiteReplacesALostReplicaAndVoter(t *testing.T) {
 func TestTwoHundredSites(t *testing.T) {
 	playOn(t, config{sites: slices.Repeat([]int{5}, 200), failoverAfter: defaultFailover}, 1, func(s stage) {
 		s.tour(siteName(199), siteName(100))
+	})
+}
+
+func TestANewLeaderDoesNotRestartTheFailoverClock(t *testing.T) {
+	playOn(t, config{sites: []int{5}, failoverAfter: defaultFailover}, 2**plays, func(s stage) {
+		s.node("a/1").crash()
+		before := s.between(2*time.Second, s.failoverAfter-time.Second)
+		s.staysStopped(before)
+		witness := s.node("a/2").daemon.agent
+		old := witness.Leader()
+		s.order(&order{site: "a", command: ledger.StartDrain{Node: old}})
+		s.staysStopped(s.failoverAfter - before)
+		s.runsOn("a", failoverWithin)
+		require.NotEqual(s, old, witness.Leader())
 	})
 }
