@@ -15,6 +15,9 @@ import (
 
 func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
 	site, node, err := parseTarget(s.Roster, q.GetTarget())
+	if emptied := cluster.Site(q.GetTarget()); len(s.Roster.Former(emptied)) > 0 { // some site may have missed the first declaration
+		site, err = emptied, nil
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -27,9 +30,16 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	}
 	answer, err := s.loseSite(ctx, site, false)
 	if err == nil && q.GetConfirm() {
-		return s.loseSite(ctx, site, true)
+		answer, err = s.loseSite(ctx, site, true)
 	}
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	var silent []string
+	if answer.Desktops, silent = s.desktopsAt(ctx, []cluster.Site{site}); len(silent) > 0 {
+		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(silent)))
+	}
+	return answer, nil
 }
 
 func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool) (*apiv1.DeclareLostResponse, error) {
@@ -94,10 +104,10 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) 
 
 // loseSiteHere is one site's part. Unconfirmed, which always comes first, it refuses if it can reach the lost site.
 func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
-	if !slices.Contains(s.sites(), lost) {
+	if s.siteLost(lost) {
 		return &apiv1.DeclareLostResponse{}, nil
 	}
-	if lost == s.self.Site() || !confirm && gather(ctx, []cluster.Site{lost}, answerWithin, s.statusOf)[0].err == nil {
+	if lost == s.self.Site() || !confirm && len(s.Roster.Nodes(lost)) > 0 && gather(ctx, []cluster.Site{lost}, answerWithin, s.statusOf)[0].err == nil {
 		return nil, errorf(connect.CodeFailedPrecondition, "site %s still answers %s; stop its nodes before declaring it lost", lost, s.self)
 	}
 	found := findings{}
@@ -110,15 +120,13 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 			switch m := d.Pending(); {
 			case movedOn[d.Name].Site != "":
 				found.add(fmt.Sprintf("these have moved on to site %s, and stay there", movedOn[d.Name].Site), d.Name)
-			case leavingFor(d, lost):
+			case d.LeavingFor(lost):
 				found.add(fmt.Sprintf("these resume at %s from the moment of the pause, and lose whatever they did at %s", state.Site, lost), d.Name)
 				if len(unreachable) > 0 {
 					found.add(fmt.Sprintf("these will run twice if they have moved on to %s, which did not answer", enumerate(unreachable)), d.Name)
 				}
 			case m != nil && m.To == lost:
 				found.add(fmt.Sprintf("these stay at %s, and their moves fail", state.Site), d.Name)
-			case d.Presence == ledger.Away && d.Site == lost && state.Registrar(d.Name) == state.Site:
-				found.add(fmt.Sprintf("site %s knows these to be at %s", state.Site, lost), d.Name)
 			}
 		}
 	})
@@ -132,16 +140,12 @@ func neverErased[Place ~string](lost Place) string {
 	return fmt.Sprintf("these are deleted, and %s will never erase its copies, so wipe its disks", lost)
 }
 
-func leavingFor(d *ledger.Desktop, site cluster.Site) bool {
-	return d.Attempt != nil && d.Attempt.To.Site() == site
-}
-
 // movedOn returns the desktops that wait here for the lost site's verdict, although they already run at a third.
 func (s *server) movedOn(ctx context.Context, lost cluster.Site) (moved map[string]ledger.Sighting, unreachable []string) {
 	waiting := false
 	s.Site.Do(func() {
 		for _, d := range s.Site.Agent.State().Desktops {
-			waiting = waiting || leavingFor(d, lost)
+			waiting = waiting || d.LeavingFor(lost)
 		}
 	})
 	if !waiting {

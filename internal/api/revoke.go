@@ -8,10 +8,12 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -19,8 +21,12 @@ import (
 // maxRevokedIDs bounds one request. A revocation of all a user's tokens needs none of them to hold.
 const maxRevokedIDs = 256
 
+// catchUpWithin is how long a node has to confirm a revocation before its lease is waited out instead.
+const catchUpWithin = hedgeAfter / 3
+
 // RevokeTokens goes round the sites twice. The first round ends the tokens wherever it can. The second leaves each site
 // that answered owing the news to those that did not, and adds the IDs that were found, which are all that a gateway knows.
+// It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
 	if err := checkName("user", q.GetUser()); err != nil {
 		return nil, err
@@ -35,10 +41,11 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		record.TokenIds = []string{q.GetTokenId()}
 	}
 	sites := s.sites()
-	desktops, unreachable, err := s.recordAt(ctx, sites, record)
+	desktops, unreachable, leaseLeft, err := s.recordAt(ctx, sites, record)
 	if err != nil {
 		return nil, err
 	}
+	inForce := time.Now().Add(leaseLeft)
 	reached := without(sites, unreachable)
 	other := func(t *apiv1.Token) bool { return !all && t.GetId() != q.GetTokenId() }
 	tokens := slices.DeleteFunc(tokensOf(desktops), other)
@@ -54,7 +61,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	switch {
 	case len(unreachable) > 0 || all && len(tokens) > 0:
 		record.TellSites = unreachable
-		if _, _, err := s.recordAt(ctx, reached, record); err != nil {
+		if _, _, _, err := s.recordAt(ctx, reached, record); err != nil {
 			return nil, err
 		}
 	case len(tokens) == 0 && all:
@@ -62,22 +69,25 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	case len(tokens) == 0:
 		return nil, errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
 	}
-	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable}, nil
+	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable}, pause(ctx, time.Until(inForce), nil)
 }
 
-// recordAt fails only if none of the sites confirms.
-func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.RecordRevocationRequest) (desktops []*apiv1.Desktop, unreachable []string, err error) {
-	at := func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
+// recordAt fails only if none of the sites confirms. A node that has not heard may go on for leaseLeft.
+func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.RecordRevocationRequest,
+) (desktops []*apiv1.Desktop, unreachable []string, leaseLeft time.Duration, err error) {
+	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.RecordRevocationResponse, error) {
 		q := proto.CloneOf(q)
 		q.Site = string(site)
 		answer, err := s.RecordRevocation(ctx, q)
-		return answer.GetDesktops(), err
-	}
-	desktops, unreachable = collect(ctx, sites, at)
+		return []*apiv1.RecordRevocationResponse{answer}, err
+	})
 	if len(unreachable) == len(sites) {
-		return nil, nil, unavailable("no site has confirmed the revocation")
+		return nil, nil, 0, unavailable("no site has confirmed the revocation")
 	}
-	return desktops, unreachable, nil
+	for _, answer := range answers {
+		desktops, leaseLeft = append(desktops, answer.GetDesktops()...), max(leaseLeft, answer.GetLeaseLeft().AsDuration())
+	}
+	return desktops, unreachable, leaseLeft, nil
 }
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
@@ -95,8 +105,27 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	if err := s.apply(ctx, revoke, q.GetUser()); err != nil {
 		return nil, err
 	}
-	desktops, err := s.residents(ctx, q.GetUser(), false)
-	return &apiv1.RecordRevocationResponse{Desktops: desktops}, err
+	leasesEnd, answer := time.Now().Add(consensus.Lease*21/20), new(apiv1.RecordRevocationResponse) // with L2's margin
+	if !s.allCaughtUp(ctx, q.GetUser()) {
+		answer.LeaseLeft = durationpb.New(time.Until(leasesEnd))
+	}
+	answer.Desktops, err = s.residents(ctx, q.GetUser(), false)
+	return answer, err
+}
+
+// allCaughtUp reports whether every node of this site that may hold a lease has every change that this one has.
+// A node catches up before it lists a user's desktops.
+func (s *server) allCaughtUp(ctx context.Context, user string) bool {
+	others := slices.Clone(s.Roster.Nodes(s.self.Site()))
+	s.Site.Do(func() {
+		others = slices.DeleteFunc(others, func(n cluster.Node) bool { return n == s.self || s.Site.Agent.State().Nodes[n].Health >= ledger.Gone })
+	})
+	q := &apiv1.ListDesktopsRequest{Site: string(s.self.Site()), User: user, NamesOnly: true}
+	return !slices.ContainsFunc(gather(ctx, others, catchUpWithin, func(ctx context.Context, node cluster.Node) (*apiv1.ListDesktopsResponse, error) {
+		return atNode(ctx, s, node, peer.ListDesktops, q)
+	}), func(r result[*apiv1.ListDesktopsResponse]) bool {
+		return r.err != nil || len(r.value.GetUnreachableSites()) > 0
+	})
 }
 
 func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledger.Revoke, err error) {

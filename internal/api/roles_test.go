@@ -40,7 +40,7 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 			ObserveSite SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "CancelMove ForecastMove PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
 		pki.Admin: `AssignDesktop CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
-			ListCredentials ListGateways OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
+			ListCredentials ListGateways ListSightings OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			require.Contains(t, paths, name)

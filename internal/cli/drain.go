@@ -94,7 +94,7 @@ but the lock-out needs an operator: run the command again.`,
 	yes := yesFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		if !*yes {
-			printConsequences(cmd, "Removing "+args[0], []string{
+			printConsequences(cmd.OutOrStdout(), "Removing "+args[0], []string{
 				"its desktops, replicas, standbys and ledger seat go to other nodes of its site",
 				"it is then locked out, and can never join again under that name",
 			}, false)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -68,7 +71,7 @@ Without --yes, it only says what would happen.`,
 		if err != nil {
 			return err
 		}
-		printConsequences(cmd, "Recovering "+string(node.Site())+" through "+string(node), answer.GetConsequences(), *yes)
+		printConsequences(cmd.OutOrStdout(), "Recovering "+string(node.Site())+" through "+string(node), answer.GetConsequences(), *yes)
 		return nil
 	})
 }
@@ -80,28 +83,42 @@ func newDeclareLostCommand() *cobra.Command {
 		Long: `Lock a site or a node out for good, and settle the moves that were waiting for it.
 
 This cannot be undone, and can lose desktops. Without --yes, it only says what would happen.
-If some sites do not answer, run it again when they are back.`,
+For a site, it lists every desktop that another site knows to be there.
+A site that does not answer hears of it from the others. If one of its cutovers waits for the lost site, run this again.`,
 		Example: `  driftdesk site declare-lost harbor/n3
   driftdesk site declare-lost harbor --yes`,
 		Args: takes("SITE or NODE"),
 	}
-	yes := yesFlag(cmd)
+	yes, output := yesFlag(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, err := api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: *yes})
 		if err != nil {
 			return err
 		}
-		printConsequences(cmd, "Declaring "+args[0]+" lost", answer.GetConsequences(), *yes)
-		return incomplete(answer.GetUnreachableSites())
+		return cmp.Or(output(answer, func(w io.Writer) {
+			printLostDesktops(w, answer.GetDesktops())
+			printConsequences(w, "Declaring "+args[0]+" lost", answer.GetConsequences(), *yes)
+		}), incomplete(answer.GetUnreachableSites()))
 	})
+}
+
+func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
+	if len(desktops) == 0 {
+		return
+	}
+	rows := [][]string{{"DESKTOP", "LOST WITH", "EPOCH", "STANDBYS"}}
+	for _, d := range desktops {
+		rows = append(rows, []string{d.GetName(), d.GetSite(), fmt.Sprint(d.GetEpoch()), strings.Join(d.GetStandbySites(), " ")})
+	}
+	show.Table(w, rows)
+	show.Line(w, "")
 }
 
 func yesFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("yes", false, "accept the consequences and act")
 }
 
-func printConsequences(cmd *cobra.Command, action string, consequences []string, done bool) {
-	w := cmd.OutOrStdout()
+func printConsequences(w io.Writer, action string, consequences []string, done bool) {
 	show.Line(w, "%s:", action)
 	for _, c := range consequences {
 		show.Line(w, "  - %s", c)

@@ -199,6 +199,9 @@ const (
 	// DriftdeskServiceDeclareLostProcedure is the fully-qualified name of the DriftdeskService's
 	// DeclareLost RPC.
 	DriftdeskServiceDeclareLostProcedure = "/driftdesk.v1.DriftdeskService/DeclareLost"
+	// DriftdeskServiceListSightingsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListSightings RPC.
+	DriftdeskServiceListSightingsProcedure = "/driftdesk.v1.DriftdeskService/ListSightings"
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
@@ -317,6 +320,8 @@ type DriftdeskServiceClient interface {
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// Does one site's part in listing a lost site's desktops.
+	ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -668,6 +673,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("DeclareLost")),
 			connect.WithClientOptions(opts...),
 		),
+		listSightings: connect.NewClient[ListSightingsRequest, ListSightingsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListSightingsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListSightings")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverSite: connect.NewClient[RecoverSiteRequest, RecoverSiteResponse](
 			httpClient,
 			baseURL+DriftdeskServiceRecoverSiteProcedure,
@@ -735,6 +746,7 @@ type driftdeskServiceClient struct {
 	listCredentials   *connect.Client[ListCredentialsRequest, ListCredentialsResponse]
 	revokeCredentials *connect.Client[RevokeCredentialsRequest, RevokeCredentialsResponse]
 	declareLost       *connect.Client[DeclareLostRequest, DeclareLostResponse]
+	listSightings     *connect.Client[ListSightingsRequest, ListSightingsResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
 }
 
@@ -1222,6 +1234,15 @@ func (c *driftdeskServiceClient) DeclareLost(ctx context.Context, req *DeclareLo
 	return nil, err
 }
 
+// ListSightings calls driftdesk.v1.DriftdeskService.ListSightings.
+func (c *driftdeskServiceClient) ListSightings(ctx context.Context, req *ListSightingsRequest) (*ListSightingsResponse, error) {
+	response, err := c.listSightings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoverSite calls driftdesk.v1.DriftdeskService.RecoverSite.
 func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	response, err := c.recoverSite.CallUnary(ctx, connect.NewRequest(req))
@@ -1344,6 +1365,8 @@ type DriftdeskServiceHandler interface {
 	RevokeCredentials(context.Context, *RevokeCredentialsRequest) (*RevokeCredentialsResponse, error)
 	// Locks a node or a whole site out for good, and settles what waited for it.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// Does one site's part in listing a lost site's desktops.
+	ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -1691,6 +1714,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("DeclareLost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceListSightingsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListSightingsProcedure,
+		svc.ListSightings,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListSightings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceRecoverSiteHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceRecoverSiteProcedure,
 		svc.RecoverSite,
@@ -1811,6 +1840,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceRevokeCredentialsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeclareLostProcedure:
 			driftdeskServiceDeclareLostHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListSightingsProcedure:
+			driftdeskServiceListSightingsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
 		default:
@@ -2044,6 +2075,10 @@ func (UnimplementedDriftdeskServiceHandler) RevokeCredentials(context.Context, *
 
 func (UnimplementedDriftdeskServiceHandler) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.DeclareLost is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListSightings is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {

@@ -8828,7 +8828,9 @@ func (x *RecordRevocationRequest) GetTellSites() []string {
 type RecordRevocationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The user's, at that site.
-	Desktops      []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	Desktops []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	// How long a node of the site that has not confirmed the revocation may still honour the tokens.
+	LeaseLeft     *durationpb.Duration `protobuf:"bytes,2,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8866,6 +8868,13 @@ func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
 	if x != nil {
 		return x.Desktops
+	}
+	return nil
+}
+
+func (x *RecordRevocationResponse) GetLeaseLeft() *durationpb.Duration {
+	if x != nil {
+		return x.LeaseLeft
 	}
 	return nil
 }
@@ -9079,8 +9088,10 @@ type DeclareLostResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Consequences     []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a site: every desktop that some other site knows to be there, by name.
+	Desktops      []*LostDesktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareLostResponse) Reset() {
@@ -9127,6 +9138,198 @@ func (x *DeclareLostResponse) GetUnreachableSites() []string {
 	return nil
 }
 
+func (x *DeclareLostResponse) GetDesktops() []*LostDesktop {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+type LostDesktop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Tells it from other desktops of the name.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The site that owned it in the latest epoch that is known.
+	Site  string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The sites that hold a standby of it.
+	StandbySites  []string `protobuf:"bytes,5,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostDesktop) Reset() {
+	*x = LostDesktop{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostDesktop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostDesktop) ProtoMessage() {}
+
+func (x *LostDesktop) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
+func (*LostDesktop) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+}
+
+func (x *LostDesktop) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LostDesktop) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LostDesktop) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *LostDesktop) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LostDesktop) GetStandbySites() []string {
+	if x != nil {
+		return x.StandbySites
+	}
+	return nil
+}
+
+type ListSightingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site that is asked.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// The desktops that it last heard to be at these sites are listed, and also those of these names.
+	AtSites       []string `protobuf:"bytes,2,rep,name=at_sites,json=atSites,proto3" json:"at_sites,omitempty"`
+	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSightingsRequest) Reset() {
+	*x = ListSightingsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSightingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSightingsRequest) ProtoMessage() {}
+
+func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
+func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+}
+
+func (x *ListSightingsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ListSightingsRequest) GetAtSites() []string {
+	if x != nil {
+		return x.AtSites
+	}
+	return nil
+}
+
+func (x *ListSightingsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ListSightingsResponse struct {
+	state         protoimpl.MessageState            `protogen:"open.v1"`
+	Sightings     []*ListSightingsResponse_Sighting `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSightingsResponse) Reset() {
+	*x = ListSightingsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSightingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSightingsResponse) ProtoMessage() {}
+
+func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
+func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+}
+
+func (x *ListSightingsResponse) GetSightings() []*ListSightingsResponse_Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
 type RecoverSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without it, nothing changes and the response says what would.
@@ -9137,7 +9340,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9149,7 +9352,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9162,7 +9365,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -9181,7 +9384,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9193,7 +9396,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9206,7 +9409,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -9227,7 +9430,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9239,7 +9442,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9280,7 +9483,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9292,7 +9495,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9341,7 +9544,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9353,7 +9556,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9402,7 +9605,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9414,7 +9617,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9459,7 +9662,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9471,7 +9674,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9520,6 +9723,67 @@ func (x *Readiness_Trip) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+type ListSightingsResponse_Sighting struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *LostDesktop           `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Erased  bool                   `protobuf:"varint,2,opt,name=erased,proto3" json:"erased,omitempty"`
+	// The site that is asked owns it, or will once at_sites are declared lost.
+	Owned         bool `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSightingsResponse_Sighting) Reset() {
+	*x = ListSightingsResponse_Sighting{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSightingsResponse_Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSightingsResponse_Sighting) ProtoMessage() {}
+
+func (x *ListSightingsResponse_Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSightingsResponse_Sighting.ProtoReflect.Descriptor instead.
+func (*ListSightingsResponse_Sighting) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 0}
+}
+
+func (x *ListSightingsResponse_Sighting) GetDesktop() *LostDesktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+func (x *ListSightingsResponse_Sighting) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
+func (x *ListSightingsResponse_Sighting) GetOwned() bool {
+	if x != nil {
+		return x.Owned
+	}
+	return false
 }
 
 var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
@@ -10154,9 +10418,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\ttoken_ids\x18\x03 \x03(\tR\btokenIds\x122\n" +
 	"\x06before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\x12\x1d\n" +
 	"\n" +
-	"tell_sites\x18\x05 \x03(\tR\ttellSites\"M\n" +
+	"tell_sites\x18\x05 \x03(\tR\ttellSites\"\x87\x01\n" +
 	"\x18RecordRevocationResponse\x121\n" +
-	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\")\n" +
+	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x128\n" +
+	"\n" +
+	"lease_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tleaseLeft\")\n" +
 	"\x13ListGatewaysRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
 	"\x14ListGatewaysResponse\x121\n" +
@@ -10167,10 +10433,27 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\"F\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"f\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\x9d\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\".\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
+	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\"\x80\x01\n" +
+	"\vLostDesktop\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
+	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\"[\n" +
+	"\x14ListSightingsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
+	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xd2\x01\n" +
+	"\x15ListSightingsResponse\x12J\n" +
+	"\tsightings\x18\x01 \x03(\v2,.driftdesk.v1.ListSightingsResponse.SightingR\tsightings\x1am\n" +
+	"\bSighting\x123\n" +
+	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x16\n" +
+	"\x06erased\x18\x02 \x01(\bR\x06erased\x12\x14\n" +
+	"\x05owned\x18\x03 \x01(\bR\x05owned\".\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"9\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
@@ -10217,7 +10500,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xe1%\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\xbb&\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12O\n" +
 	"\n" +
@@ -10290,7 +10573,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fIssueCredential\x12$.driftdesk.v1.IssueCredentialRequest\x1a%.driftdesk.v1.IssueCredentialResponse\x12^\n" +
 	"\x0fListCredentials\x12$.driftdesk.v1.ListCredentialsRequest\x1a%.driftdesk.v1.ListCredentialsResponse\x12d\n" +
 	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12R\n" +
-	"\vDeclareLost\x12 .driftdesk.v1.DeclareLostRequest\x1a!.driftdesk.v1.DeclareLostResponse\x12R\n" +
+	"\vDeclareLost\x12 .driftdesk.v1.DeclareLostRequest\x1a!.driftdesk.v1.DeclareLostResponse\x12X\n" +
+	"\rListSightings\x12\".driftdesk.v1.ListSightingsRequest\x1a#.driftdesk.v1.ListSightingsResponse\x12R\n" +
 	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponseB3Z1github.com/driftdesk/driftdesk/internal/api/apiv1b\x06proto3"
 
 var (
@@ -10306,174 +10590,178 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 146)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 150)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
-	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
-	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
-	(TokenState)(0),                    // 2: driftdesk.v1.TokenState
-	(MoveState)(0),                     // 3: driftdesk.v1.MoveState
-	(DesktopFilter)(0),                 // 4: driftdesk.v1.DesktopFilter
-	(LayerState)(0),                    // 5: driftdesk.v1.LayerState
-	(*Site)(nil),                       // 6: driftdesk.v1.Site
-	(*Node)(nil),                       // 7: driftdesk.v1.Node
-	(*Member)(nil),                     // 8: driftdesk.v1.Member
-	(*ListMembersRequest)(nil),         // 9: driftdesk.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),        // 10: driftdesk.v1.ListMembersResponse
-	(*InviteNodeRequest)(nil),          // 11: driftdesk.v1.InviteNodeRequest
-	(*InviteNodeResponse)(nil),         // 12: driftdesk.v1.InviteNodeResponse
-	(*JoinClusterRequest)(nil),         // 13: driftdesk.v1.JoinClusterRequest
-	(*JoinClusterResponse)(nil),        // 14: driftdesk.v1.JoinClusterResponse
-	(*ReaddressNodeRequest)(nil),       // 15: driftdesk.v1.ReaddressNodeRequest
-	(*ReaddressNodeResponse)(nil),      // 16: driftdesk.v1.ReaddressNodeResponse
-	(*ExpelNodeRequest)(nil),           // 17: driftdesk.v1.ExpelNodeRequest
-	(*ExpelNodeResponse)(nil),          // 18: driftdesk.v1.ExpelNodeResponse
-	(*Credential)(nil),                 // 19: driftdesk.v1.Credential
-	(*IssueCredentialRequest)(nil),     // 20: driftdesk.v1.IssueCredentialRequest
-	(*IssueCredentialResponse)(nil),    // 21: driftdesk.v1.IssueCredentialResponse
-	(*ListCredentialsRequest)(nil),     // 22: driftdesk.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),    // 23: driftdesk.v1.ListCredentialsResponse
-	(*RevokeCredentialsRequest)(nil),   // 24: driftdesk.v1.RevokeCredentialsRequest
-	(*RevokeCredentialsResponse)(nil),  // 25: driftdesk.v1.RevokeCredentialsResponse
-	(*Image)(nil),                      // 26: driftdesk.v1.Image
-	(*Desktop)(nil),                    // 27: driftdesk.v1.Desktop
-	(*Deletion)(nil),                   // 28: driftdesk.v1.Deletion
-	(*Erasure)(nil),                    // 29: driftdesk.v1.Erasure
-	(*Pin)(nil),                        // 30: driftdesk.v1.Pin
-	(*Token)(nil),                      // 31: driftdesk.v1.Token
-	(*Stall)(nil),                      // 32: driftdesk.v1.Stall
-	(*Move)(nil),                       // 33: driftdesk.v1.Move
-	(*Round)(nil),                      // 34: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),         // 35: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),        // 36: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                   // 37: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),          // 38: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),         // 39: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),      // 40: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),     // 41: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),             // 42: driftdesk.v1.DesktopSummary
-	(*ListStandbysRequest)(nil),        // 43: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),       // 44: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),             // 45: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                    // 46: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),        // 47: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),       // 48: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                  // 49: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                   // 50: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                       // 51: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),          // 52: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),         // 53: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                  // 54: driftdesk.v1.Checksums
-	(*Event)(nil),                      // 55: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),          // 56: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 57: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),              // 58: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),             // 59: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),         // 60: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),        // 61: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),          // 62: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),         // 63: driftdesk.v1.StackImageResponse
-	(*PushImageRequest)(nil),           // 64: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 65: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 66: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 67: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 68: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 69: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 70: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 71: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 72: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 73: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 74: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 75: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 76: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 77: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 78: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 79: driftdesk.v1.CreateDesktopRequest
-	(*CreateDesktopResponse)(nil),      // 80: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 81: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 82: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 83: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 84: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 85: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 86: driftdesk.v1.StartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 87: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 88: driftdesk.v1.StopDesktopResponse
-	(*DeleteDesktopRequest)(nil),       // 89: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 90: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 91: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 92: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 93: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 94: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 95: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 96: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 97: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 98: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 99: driftdesk.v1.Readiness
-	(*ExportDiskRequest)(nil),          // 100: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 101: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 102: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 103: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 104: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 105: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 106: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 107: driftdesk.v1.WatchMoveResponse
-	(*CancelMoveRequest)(nil),          // 108: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 109: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 110: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 111: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 112: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 113: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 114: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 115: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 116: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 117: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 118: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 119: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 120: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 121: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 122: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 123: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 124: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 125: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 126: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 127: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 128: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 129: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 130: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 131: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 132: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 133: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 134: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 135: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 136: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 137: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 138: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 139: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 140: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 141: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 142: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 143: driftdesk.v1.DeclareLostResponse
-	(*RecoverSiteRequest)(nil),         // 144: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 145: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 146: driftdesk.v1.LinkLoad.FromSitesEntry
-	(*ListLayersResponse_Holding)(nil), // 147: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 148: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 149: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 150: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 151: driftdesk.v1.Readiness.Trip
-	(*timestamppb.Timestamp)(nil),      // 152: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 153: google.protobuf.Duration
+	(MemberState)(0),                       // 0: driftdesk.v1.MemberState
+	(DesktopState)(0),                      // 1: driftdesk.v1.DesktopState
+	(TokenState)(0),                        // 2: driftdesk.v1.TokenState
+	(MoveState)(0),                         // 3: driftdesk.v1.MoveState
+	(DesktopFilter)(0),                     // 4: driftdesk.v1.DesktopFilter
+	(LayerState)(0),                        // 5: driftdesk.v1.LayerState
+	(*Site)(nil),                           // 6: driftdesk.v1.Site
+	(*Node)(nil),                           // 7: driftdesk.v1.Node
+	(*Member)(nil),                         // 8: driftdesk.v1.Member
+	(*ListMembersRequest)(nil),             // 9: driftdesk.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),            // 10: driftdesk.v1.ListMembersResponse
+	(*InviteNodeRequest)(nil),              // 11: driftdesk.v1.InviteNodeRequest
+	(*InviteNodeResponse)(nil),             // 12: driftdesk.v1.InviteNodeResponse
+	(*JoinClusterRequest)(nil),             // 13: driftdesk.v1.JoinClusterRequest
+	(*JoinClusterResponse)(nil),            // 14: driftdesk.v1.JoinClusterResponse
+	(*ReaddressNodeRequest)(nil),           // 15: driftdesk.v1.ReaddressNodeRequest
+	(*ReaddressNodeResponse)(nil),          // 16: driftdesk.v1.ReaddressNodeResponse
+	(*ExpelNodeRequest)(nil),               // 17: driftdesk.v1.ExpelNodeRequest
+	(*ExpelNodeResponse)(nil),              // 18: driftdesk.v1.ExpelNodeResponse
+	(*Credential)(nil),                     // 19: driftdesk.v1.Credential
+	(*IssueCredentialRequest)(nil),         // 20: driftdesk.v1.IssueCredentialRequest
+	(*IssueCredentialResponse)(nil),        // 21: driftdesk.v1.IssueCredentialResponse
+	(*ListCredentialsRequest)(nil),         // 22: driftdesk.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),        // 23: driftdesk.v1.ListCredentialsResponse
+	(*RevokeCredentialsRequest)(nil),       // 24: driftdesk.v1.RevokeCredentialsRequest
+	(*RevokeCredentialsResponse)(nil),      // 25: driftdesk.v1.RevokeCredentialsResponse
+	(*Image)(nil),                          // 26: driftdesk.v1.Image
+	(*Desktop)(nil),                        // 27: driftdesk.v1.Desktop
+	(*Deletion)(nil),                       // 28: driftdesk.v1.Deletion
+	(*Erasure)(nil),                        // 29: driftdesk.v1.Erasure
+	(*Pin)(nil),                            // 30: driftdesk.v1.Pin
+	(*Token)(nil),                          // 31: driftdesk.v1.Token
+	(*Stall)(nil),                          // 32: driftdesk.v1.Stall
+	(*Move)(nil),                           // 33: driftdesk.v1.Move
+	(*Round)(nil),                          // 34: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),             // 35: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),            // 36: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                       // 37: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),              // 38: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),             // 39: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),          // 40: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),         // 41: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),                 // 42: driftdesk.v1.DesktopSummary
+	(*ListStandbysRequest)(nil),            // 43: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),           // 44: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),                 // 45: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                        // 46: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),            // 47: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),           // 48: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                      // 49: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                       // 50: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                           // 51: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),              // 52: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),             // 53: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                      // 54: driftdesk.v1.Checksums
+	(*Event)(nil),                          // 55: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),              // 56: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),             // 57: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),                  // 58: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),                 // 59: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),             // 60: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),            // 61: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),              // 62: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),             // 63: driftdesk.v1.StackImageResponse
+	(*PushImageRequest)(nil),               // 64: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),              // 65: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),             // 66: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),            // 67: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),               // 68: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),              // 69: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),             // 70: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),            // 71: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                     // 72: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),             // 73: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),            // 74: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),            // 75: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),           // 76: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),              // 77: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),             // 78: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),           // 79: driftdesk.v1.CreateDesktopRequest
+	(*CreateDesktopResponse)(nil),          // 80: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),            // 81: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),           // 82: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),              // 83: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),             // 84: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),            // 85: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),           // 86: driftdesk.v1.StartDesktopResponse
+	(*StopDesktopRequest)(nil),             // 87: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),            // 88: driftdesk.v1.StopDesktopResponse
+	(*DeleteDesktopRequest)(nil),           // 89: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),          // 90: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),          // 91: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),         // 92: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),            // 93: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),           // 94: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),             // 95: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),            // 96: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),              // 97: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),             // 98: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                      // 99: driftdesk.v1.Readiness
+	(*ExportDiskRequest)(nil),              // 100: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),             // 101: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),                // 102: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),               // 103: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),             // 104: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),            // 105: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),               // 106: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),              // 107: driftdesk.v1.WatchMoveResponse
+	(*CancelMoveRequest)(nil),              // 108: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),             // 109: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),             // 110: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),            // 111: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),               // 112: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),              // 113: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),            // 114: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),           // 115: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                          // 116: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),              // 117: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),             // 118: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),                // 119: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),               // 120: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),              // 121: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),             // 122: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),              // 123: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),             // 124: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),             // 125: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),            // 126: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),           // 127: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),          // 128: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),              // 129: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),             // 130: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),              // 131: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 132: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),              // 133: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),             // 134: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),            // 135: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),           // 136: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),        // 137: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),       // 138: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),            // 139: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),           // 140: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                        // 141: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),             // 142: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),            // 143: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                    // 144: driftdesk.v1.LostDesktop
+	(*ListSightingsRequest)(nil),           // 145: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),          // 146: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),             // 147: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),            // 148: driftdesk.v1.RecoverSiteResponse
+	nil,                                    // 149: driftdesk.v1.LinkLoad.FromSitesEntry
+	(*ListLayersResponse_Holding)(nil),     // 150: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),         // 151: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),      // 152: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),      // 153: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),                 // 154: driftdesk.v1.Readiness.Trip
+	(*ListSightingsResponse_Sighting)(nil), // 155: driftdesk.v1.ListSightingsResponse.Sighting
+	(*timestamppb.Timestamp)(nil),          // 156: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),            // 157: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	7,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	0,   // 1: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	152, // 2: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	156, // 2: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	8,   // 3: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	153, // 4: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	152, // 5: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	157, // 4: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	156, // 5: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 6: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	152, // 7: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	152, // 8: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	152, // 9: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	156, // 7: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	156, // 8: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	156, // 9: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	19,  // 10: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	19,  // 11: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	19,  // 12: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -10483,31 +10771,31 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	31,  // 16: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	30,  // 17: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
 	28,  // 18: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	152, // 19: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	152, // 20: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	152, // 21: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	152, // 22: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	156, // 19: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	156, // 20: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	156, // 21: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	156, // 22: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 23: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	152, // 24: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	152, // 25: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	152, // 26: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	153, // 27: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	156, // 24: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	156, // 25: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	156, // 26: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	157, // 27: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
 	3,   // 28: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	152, // 29: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	152, // 30: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	153, // 31: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	153, // 32: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	156, // 29: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	156, // 30: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	157, // 31: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	157, // 32: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	54,  // 33: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	54,  // 34: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	153, // 35: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	157, // 35: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	34,  // 36: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	32,  // 37: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	153, // 38: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	157, // 38: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	6,   // 39: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	37,  // 40: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	37,  // 41: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	33,  // 42: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	146, // 43: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	149, // 43: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	36,  // 44: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	4,   // 45: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	42,  // 46: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
@@ -10516,21 +10804,21 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 49: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
 	46,  // 50: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	45,  // 51: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	152, // 52: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	156, // 52: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
 	49,  // 53: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	50,  // 54: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	51,  // 55: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	147, // 56: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	148, // 57: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	152, // 58: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	153, // 59: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	153, // 60: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	152, // 61: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	152, // 62: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	150, // 56: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	151, // 57: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	156, // 58: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	157, // 59: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	157, // 60: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	156, // 61: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	156, // 62: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	55,  // 63: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	6,   // 64: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	149, // 65: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	150, // 66: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	152, // 65: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	153, // 66: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	26,  // 67: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	26,  // 68: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	26,  // 69: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -10545,154 +10833,160 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	27,  // 78: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	27,  // 79: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	27,  // 80: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	153, // 81: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	157, // 81: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	27,  // 82: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	153, // 83: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	157, // 83: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	28,  // 84: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	29,  // 85: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	27,  // 86: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	29,  // 87: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	27,  // 88: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	29,  // 89: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	151, // 90: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	154, // 90: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
 	33,  // 91: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	33,  // 92: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	33,  // 93: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	153, // 94: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	153, // 95: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	152, // 96: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	157, // 94: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	157, // 95: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	156, // 96: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	116, // 97: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
 	116, // 98: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	152, // 99: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	156, // 99: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	27,  // 100: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	27,  // 101: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	31,  // 102: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
 	31,  // 103: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	31,  // 104: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	152, // 105: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	156, // 105: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
 	27,  // 106: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	141, // 107: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	26,  // 108: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	46,  // 109: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	58,  // 110: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	56,  // 111: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	35,  // 112: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	38,  // 113: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	40,  // 114: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	43,  // 115: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	47,  // 116: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	52,  // 117: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	60,  // 118: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	62,  // 119: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	77,  // 120: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	64,  // 121: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	66,  // 122: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	73,  // 123: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	68,  // 124: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	70,  // 125: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	75,  // 126: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	79,  // 127: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	81,  // 128: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	83,  // 129: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	85,  // 130: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	87,  // 131: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	89,  // 132: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	91,  // 133: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	93,  // 134: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	95,  // 135: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	97,  // 136: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	100, // 137: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	102, // 138: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	104, // 139: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	106, // 140: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	108, // 141: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	110, // 142: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	112, // 143: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	114, // 144: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	117, // 145: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	119, // 146: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	121, // 147: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	123, // 148: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	125, // 149: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	127, // 150: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	129, // 151: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	131, // 152: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	133, // 153: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	135, // 154: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	137, // 155: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	139, // 156: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	9,   // 157: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	11,  // 158: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	13,  // 159: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	15,  // 160: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	17,  // 161: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	20,  // 162: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	22,  // 163: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	24,  // 164: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	142, // 165: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	144, // 166: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 167: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	57,  // 168: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	36,  // 169: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	39,  // 170: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	41,  // 171: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	44,  // 172: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	48,  // 173: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	53,  // 174: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	61,  // 175: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	63,  // 176: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	78,  // 177: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	65,  // 178: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	67,  // 179: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	74,  // 180: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	69,  // 181: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	71,  // 182: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	76,  // 183: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	80,  // 184: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	82,  // 185: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	84,  // 186: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	86,  // 187: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	88,  // 188: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	90,  // 189: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	92,  // 190: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	94,  // 191: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	96,  // 192: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	98,  // 193: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	101, // 194: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	103, // 195: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	105, // 196: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	107, // 197: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	109, // 198: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	111, // 199: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	113, // 200: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	115, // 201: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	118, // 202: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	120, // 203: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	122, // 204: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	124, // 205: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	126, // 206: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	128, // 207: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	130, // 208: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	132, // 209: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	134, // 210: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	136, // 211: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	138, // 212: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	140, // 213: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	10,  // 214: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	12,  // 215: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	14,  // 216: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	16,  // 217: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	18,  // 218: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	21,  // 219: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	23,  // 220: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	25,  // 221: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	143, // 222: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	145, // 223: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	167, // [167:224] is the sub-list for method output_type
-	110, // [110:167] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	157, // 107: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	141, // 108: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	144, // 109: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	155, // 110: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.ListSightingsResponse.Sighting
+	26,  // 111: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	46,  // 112: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	144, // 113: driftdesk.v1.ListSightingsResponse.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	58,  // 114: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	56,  // 115: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	35,  // 116: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	38,  // 117: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	40,  // 118: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	43,  // 119: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	47,  // 120: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	52,  // 121: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	60,  // 122: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	62,  // 123: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	77,  // 124: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	64,  // 125: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	66,  // 126: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	73,  // 127: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	68,  // 128: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	70,  // 129: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	75,  // 130: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	79,  // 131: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	81,  // 132: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	83,  // 133: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	85,  // 134: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	87,  // 135: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	89,  // 136: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	91,  // 137: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	93,  // 138: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	95,  // 139: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	97,  // 140: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	100, // 141: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	102, // 142: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	104, // 143: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	106, // 144: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	108, // 145: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	110, // 146: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	112, // 147: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	114, // 148: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	117, // 149: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	119, // 150: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	121, // 151: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	123, // 152: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	125, // 153: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	127, // 154: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	129, // 155: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	131, // 156: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	133, // 157: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	135, // 158: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	137, // 159: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	139, // 160: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	9,   // 161: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	11,  // 162: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	13,  // 163: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	15,  // 164: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	17,  // 165: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	20,  // 166: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	22,  // 167: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	24,  // 168: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	142, // 169: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	145, // 170: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	147, // 171: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 172: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	57,  // 173: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	36,  // 174: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	39,  // 175: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	41,  // 176: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	44,  // 177: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	48,  // 178: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	53,  // 179: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	61,  // 180: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	63,  // 181: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	78,  // 182: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	65,  // 183: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	67,  // 184: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	74,  // 185: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	69,  // 186: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	71,  // 187: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	76,  // 188: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	80,  // 189: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	82,  // 190: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	84,  // 191: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	86,  // 192: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	88,  // 193: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	90,  // 194: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	92,  // 195: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	94,  // 196: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	96,  // 197: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	98,  // 198: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	101, // 199: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	103, // 200: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	105, // 201: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	107, // 202: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	109, // 203: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	111, // 204: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	113, // 205: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	115, // 206: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	118, // 207: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	120, // 208: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	122, // 209: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	124, // 210: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	126, // 211: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	128, // 212: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	130, // 213: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	132, // 214: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	134, // 215: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	136, // 216: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	138, // 217: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	140, // 218: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	10,  // 219: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	12,  // 220: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	14,  // 221: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	16,  // 222: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	18,  // 223: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	21,  // 224: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	23,  // 225: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	25,  // 226: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	143, // 227: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	146, // 228: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	148, // 229: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	172, // [172:230] is the sub-list for method output_type
+	114, // [114:172] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -10712,7 +11006,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   146,
+			NumMessages:   150,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -145,34 +145,3 @@ func (c LoseNode) apply(t *txn) error {
 	t.setHealth(c.Node, Lost, t.now)
 	return nil
 }
-
-// LoseSite locks another site out for good (X5). Desktops on their way there stay here, unless they have moved on.
-type LoseSite struct {
-	Site cluster.Site
-
-	// Elsewhere is where other sites run desktops. It makes up for verdicts that were lost with the site. IDs are ignored.
-	Elsewhere []Sighting
-}
-
-func (c LoseSite) apply(t *txn) error {
-	t.LostSites[c.Site] = true
-	t.removeSite(c.Site)
-	delete(t.Revoked.Owed, c.Site)
-	delete(t.OwedPauses, c.Site)
-	t.abandon()
-	t.yield(c.Elsewhere)
-	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
-		if a := d.Attempt; a != nil && a.To.Site() == c.Site {
-			// The lost site may have told the registrars of later epochs than the one that goes on here.
-			d.Highest += epochLead
-			d.Attempt, d.Outranks = nil, d.Highest
-			t.announce(d)
-		}
-		if m := d.Pending(); m != nil && m.To == c.Site {
-			d.end(t.now, Failed, fmt.Sprintf("site %s was %v", c.Site, ErrLost))
-		}
-		d.Owed = slices.DeleteFunc(d.Owed, func(o Owed) bool { return o.Site == c.Site })
-		d.Tell = slices.DeleteFunc(d.Tell, func(s cluster.Site) bool { return s == c.Site })
-	})
-	return nil
-}

@@ -11,12 +11,14 @@ import (
 
 const maxRoll = 128 // sightings in one message
 
-// The messages of a name sync (N2). Any node answers for its site, once its ledger has the same View.
+// The messages of a name sync (N2). Any node answers for its site, with a roll once its ledger has the same View.
+// Both name the sites that their sender has lost, since a site that is new, or was cut off, has not been told of them (N3).
 type (
 	// ListNames asks what a site knows of the names, after the given one, that the sender's site is a registrar of.
 	ListNames struct {
 		View  uint64
 		After string
+		Lost  []cluster.Site `cbor:",omitempty"`
 	}
 
 	// NameList answers it. A roll of fewer than maxRoll is the last.
@@ -32,7 +34,9 @@ type nameSync struct {
 	alarm *loop.Alarm
 	view  uint64
 	began clock.Time
-	parts map[cluster.Site]*rollCall // nil while there is no nameSync
+	parts map[cluster.Site]*rollCall // nil while there is no name sync
+
+	losing bool // a LoseSite is on its way into the ledger
 }
 
 type rollCall struct {
@@ -68,19 +72,39 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after})
+		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.ledger.Lost()})
 	}
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
-	if m.Current() && q.View == m.ledger.Directory.View {
-		m.Send(from, NameList{q, m.ledger.Roll(from.Site(), q.After, maxRoll)})
+	if !m.Current() {
+		return
+	}
+	m.hearOfLosses(from.Site(), q.Lost)
+	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost()}}
+	if q.View == answer.View {
+		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll)
+	} else {
+		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
+	}
+	m.Send(from, answer)
+}
+
+// hearOfLosses locks out a site that an operator has declared lost at another. The next message brings up any more.
+func (m *nameSync) hearOfLosses(from cluster.Site, lost []cluster.Site) {
+	for _, site := range lost {
+		if c := (ledger.LoseSite{Site: site, Hearsay: true}); !m.losing && m.ledger.MayHearOf(site) {
+			m.losing = true
+			event := ledger.Event{Action: "site.lose", Subject: string(site), Detail: "as an operator had told site " + string(from)}
+			m.Propose(ledger.Order{Command: c, Event: event}, func(error) { m.losing = false })
+		}
 	}
 }
 
 func (m *nameSync) answered(site cluster.Site, msg NameList) {
+	m.hearOfLosses(site, msg.Lost)
 	call := m.parts[site]
-	if call == nil || call.proposing || msg.ListNames != (ListNames{m.view, call.after}) || len(msg.Roll) > maxRoll {
+	if call == nil || call.proposing || msg.View != m.view || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
 	last := len(msg.Roll) < maxRoll

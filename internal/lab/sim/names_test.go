@@ -176,3 +176,31 @@ func TestSearchTroublesOnlyTheSitesThatShouldKnow(t *testing.T) {
 		require.EqualValues(s, "a/1", host)
 	})
 }
+
+// Site d is formed, or comes back, only after the others have been told that c is lost.
+func TestASiteThatMissedADeclarationOfLossLearnsOfIt(t *testing.T) {
+	eachSeed(t, 2**plays, func(seed uint64, trace io.Writer) error {
+		return simulate(seed, trace, func(w *world) {
+			s := stage{world: w}
+			w.build(config{sites: []int{3, 3, 3, 3}, failoverAfter: defaultFailover, encode: true})
+			if seed%2 == 0 {
+				w.rest()
+			}
+			away := w.cut("d", "", bothWays)
+			w.run(soon)
+			for _, n := range w.site("c") {
+				n.trouble.declaredLost = true
+				n.powerOff()
+			}
+			for _, site := range []cluster.Site{"a", "b"} {
+				require.NoError(s, s.wait(w.order(&order{site: site, command: ledger.LoseSite{Site: "c"}})))
+			}
+			away.heal()
+			for i := range 12 {
+				s.until("the name is granted", 2*soon, w.create(fmt.Sprint("name", i), pick[cluster.Site](w, "a", "b", "d")).exists)
+			}
+			require.Equal(s, []cluster.Site{"c"}, s.node("d/1").daemon.agent.State().Lost())
+			w.finish()
+		})
+	})
+}
