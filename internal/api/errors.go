@@ -44,6 +44,7 @@ var codes = []struct {
 	{roster.ErrInvalid, connect.CodeInvalidArgument},
 	{roster.ErrTaken, connect.CodeAlreadyExists},
 	{roster.ErrUnknown, connect.CodeNotFound},
+	{ledger.ErrStranger, connect.CodePermissionDenied},
 	{pki.ErrExpired, connect.CodeUnauthenticated},
 	{pki.ErrRevoked, connect.CodeUnauthenticated},
 	{machine.ErrDiskInUse, connect.CodeFailedPrecondition},

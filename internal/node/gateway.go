@@ -38,7 +38,7 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 		return n.book.View().CheckAdmin(id)
 	}
 	n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
-		if n.site.Agent.Current() {
+		if err = gateway.ErrUnsure; n.site.Agent.Current() {
 			err = n.site.Agent.State().CheckToken(n.cfg.Name, desktop, id, time.Now())
 		}
 	})

@@ -15,6 +15,7 @@ const MaxTokens = 8
 
 // The reasons for which a command about a user's token is refused.
 var (
+	ErrStranger      = errors.New("the token no longer opens this desktop")
 	ErrOtherUser     = errors.New("belongs to another user")
 	ErrTooManyTokens = fmt.Errorf("already has %d live tokens: revoke one first", MaxTokens)
 )
@@ -62,7 +63,7 @@ func (a *Access) Standing(id pki.TokenID) Standing {
 }
 
 // CheckToken says why a token that once opened the desktop no longer does, as far as the node whose ledger
-// this is can tell. The error wraps pki.ErrExpired or pki.ErrRevoked. Only the desktop's host can tell all.
+// this is can tell. The error wraps pki.ErrExpired, pki.ErrRevoked or ErrStranger. Only the desktop's host can tell all.
 func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now time.Time) error {
 	if id.Expired(now) {
 		return id.ExpiredError()
@@ -76,8 +77,11 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 		access, hosted = &a.History.Access, a.To == self
 	}
 	// Another node may simply not have heard of a new token yet.
-	if standing := access.Standing(id); s.Revoked.Tokens[id] || standing == Banned || standing == Stranger && hosted {
+	switch standing := access.Standing(id); {
+	case s.Revoked.Tokens[id] || standing == Banned:
 		return pki.ErrRevoked
+	case standing == Stranger && hosted:
+		return ErrStranger
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func TestOnlyTheHostRefusesATokenThatItDoesNotKnow(t *testing.T) {
 	require.NoError(t, f.check(id))
 	require.ErrorIs(t, f.CheckToken("a/2", "ann", id, id.Expires()), pki.ErrExpired)
 	f.do(SetUser{Name: "ann", User: "bob"})
-	require.ErrorIs(t, f.check(id), pki.ErrRevoked)
+	require.ErrorIs(t, f.check(id), ErrStranger)
 	require.NoError(t, f.CheckToken("a/2", "ann", id, noon))
 	require.ErrorIs(t, f.at(0, AddToken{Name: "ann", User: "ann", ID: id}), ErrOtherUser)
 }

@@ -100,8 +100,10 @@ func (d *Desktop) charge(id pki.TokenID, allowance *Allowance, what string, now 
 	switch {
 	case id.IsOperator():
 		return nil
-	case d.Standing(id) != Welcome:
+	case d.Standing(id) == Banned:
 		return pki.ErrRevoked
+	case d.Standing(id) == Stranger:
+		return ErrStranger
 	case d.Pin != nil:
 		return fmt.Errorf("desktop %s %w", d.Name, ErrPinned)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -157,7 +158,7 @@ func (g *Gateway) sweep() {
 	}
 	g.mu.Unlock()
 	for _, l := range live {
-		if err := g.cfg.Check(l.desktop, l.token); err != nil {
+		if err := g.cfg.Check(l.desktop, l.token); err != nil && !errors.Is(err, ErrUnsure) {
 			g.cut(l.ID, l.desktop, access.Refusal(err))
 		}
 	}

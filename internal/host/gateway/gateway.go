@@ -51,7 +51,8 @@ type Config struct {
 	// Admit says why a token does not open a desktop, in words for its bearer, if it does not.
 	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, error)
 
-	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others.
+	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others,
+	// and returns ErrUnsure if the node may have missed a revocation.
 	Check func(desktop string, token pki.TokenID) error
 
 	// Find returns the node that runs a desktop.

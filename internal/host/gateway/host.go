@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
+
+// ErrUnsure is the answer of a node that is out of touch with its site. It ends no connection.
+var ErrUnsure = errors.New("the node cannot tell whether the token is live")
 
 // A host is the part of a node that serves its own guests.
 type host struct {
@@ -91,7 +95,9 @@ func (g *Gateway) deliver(m relay) {
 	}
 	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
 	if !passed {
-		if err := g.cfg.Check(m.desktop, m.token); err != nil {
+		if err := g.cfg.Check(m.desktop, m.token); errors.Is(err, ErrUnsure) {
+			return // the guest has no lease, and would act on the packet once it has, whatever has been revoked
+		} else if err != nil {
 			refusal := access.Refusal(err)
 			g.send(m.gateway, relay{kind: refused, channel: m.channel, desktop: m.desktop, verb: refusal.Verb, body: refusal.Body})
 			return

@@ -211,7 +211,8 @@ func assigningCuts(w *world) {
 	conn := c.dial()
 	require.Equal(w.t, "shared belongs to user "+bob+"\n", w.must("desktop", "assign", "shared", "--user", bob))
 	w.cut(conn)
-	c.quits("revoked")
+	c.quits("given to another user")
+	require.NotContains(w.t, c.said(), "revoked")
 	second.connect("shared", "--follow=false").dial()
 }
 
