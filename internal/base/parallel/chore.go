@@ -1,11 +1,6 @@
 package parallel
 
-import (
-	"fmt"
-	"os"
-	"runtime"
-	"time"
-)
+import "time"
 
 // restFactor makes a chore on a busy machine work for an eighth of the time.
 const restFactor = 7
@@ -25,13 +20,4 @@ func (c Chore) Rest(began time.Time) {
 	if crowded(c.Crowd) {
 		time.Sleep(min(restFactor*time.Since(began), c.LongestRest))
 	}
-}
-
-// crowded reports whether so many other threads, for each of the machine's cores, want one at this instant.
-func crowded(perCore float64) bool {
-	text, _ := os.ReadFile("/proc/loadavg")
-	var average float64
-	var threads int
-	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &threads)
-	return float64(threads-1) >= perCore*float64(runtime.NumCPU())
 }

@@ -12,10 +12,25 @@ const (
 	// maxWorkers leaves cores for the desktops, and is about where page faults on one region stop scaling.
 	maxWorkers = 12
 
-	// Work that outlasts this is no part of a freeze or of a disk request. Its helpers stand aside, this long
-	// at a time, while the machine has more threads to run than cores, which would hold those up.
-	brief = 20 * time.Millisecond
+	// Helpers stand aside while the machine has this many other threads to run for each core. They would only hold those up.
+	crowd = 1.25
+
+	// lookEvery is how often long work looks again for room for its helpers.
+	lookEvery = 5 * time.Millisecond
 )
+
+// working counts the goroutines that are in Chunks, or helping one that is.
+var working atomic.Int64
+
+// room returns how many more helpers the process should have. One processor is left for the lease, cutovers and disk requests:
+// Go has no priorities, and looks at the network only every 10 ms while all are busy.
+func room() int {
+	spare := max(runtime.GOMAXPROCS(0)-1, min(runtime.GOMAXPROCS(0), 2)) - int(working.Load())
+	if spare >= 0 && crowded(crowd) {
+		return -1
+	}
+	return spare
+}
 
 // Chunks calls do for consecutive parts of [0, n), each of at most size, and returns one of their errors.
 //
@@ -41,20 +56,31 @@ func Chunks(n, size int, do func(from, to int) error) error {
 		unfinished.Done()
 		return true
 	}
-	began := time.Now()
-	for range min(runtime.GOMAXPROCS(0), maxWorkers, parts) - 1 {
-		go func() {
-			for looked := began; step(); {
-				for time.Since(looked) > brief && int(next.Load()) < parts {
-					if looked = time.Now(); crowded(1.25) {
-						time.Sleep(brief)
-					}
+	var helpers atomic.Int64
+	help := func() {
+		defer helpers.Add(-1)
+		defer working.Add(-1)
+		for looked := time.Now(); step(); {
+			if time.Since(looked) >= lookEvery {
+				if looked = time.Now(); room() < 0 {
+					return
 				}
 			}
-		}()
+		}
 	}
-	for step() {
+	working.Add(1)
+	for looked, more := (time.Time{}), true; more; more = step() {
+		if time.Since(looked) < lookEvery {
+			continue
+		}
+		looked = time.Now()
+		for range min(room(), min(maxWorkers, parts-int(next.Load()))-1-int(helpers.Load())) {
+			working.Add(1)
+			helpers.Add(1)
+			go help()
+		}
 	}
+	working.Add(-1)
 	if unfinished.Wait(); failure.Load() != nil {
 		return *failure.Load()
 	}

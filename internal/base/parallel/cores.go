@@ -1,0 +1,94 @@
+package parallel
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	countEvery = 2 * time.Millisecond
+
+	// The kernel counts a core's busy time in ticks of 10 ms.
+	useEvery = 100 * time.Millisecond
+
+	// Cores that are busy for this part of the time may have threads waiting.
+	fullAt = 0.9
+)
+
+// A load is what is known of the demand for the machine's cores.
+type load struct {
+	threads      int     // that can run, on any core
+	cores        int     // that this process may use
+	confined     bool    // the machine has others
+	ours, others float64 // how many of each were lately busy
+}
+
+// onOurCores returns how many threads want this process's cores. Under a cpuset the kernel does not say, and it errs high.
+func (l load) onOurCores() float64 {
+	switch {
+	case !l.confined:
+		return float64(l.threads)
+	case l.ours < fullAt*float64(l.cores):
+		return min(l.ours, float64(l.threads))
+	}
+	return float64(l.threads) - l.others
+}
+
+// A gauge keeps a load up to date. Whatever it cannot read counts as idle.
+type gauge struct {
+	mu sync.Mutex
+	load
+	counted, measured time.Time
+	times             map[int64]procfs.CPUStat // as measured
+}
+
+var machine gauge
+
+// crowded reports whether so many other threads, for each of this process's cores, want one.
+func crowded(perCore float64) bool {
+	g := &machine
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.counted) >= countEvery {
+		g.count()
+	}
+	if g.measured.IsZero() || g.confined && time.Since(g.measured) >= useEvery {
+		g.measure()
+	}
+	return g.onOurCores()-1 >= perCore*float64(g.cores)
+}
+
+func (g *gauge) count() {
+	text, _ := os.ReadFile("/proc/loadavg")
+	var average float64
+	g.counted, g.threads = time.Now(), 0
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &g.threads)
+}
+
+func (g *gauge) measure() {
+	var allowed unix.CPUSet
+	var stat procfs.Stat
+	if proc, err := procfs.NewDefaultFS(); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
+		stat, _ = proc.Stat()
+	}
+	g.cores, g.ours, g.others = runtime.NumCPU(), 0, 0
+	for core, now := range stat.CPU {
+		was, known := g.times[core]
+		if !known {
+			continue
+		}
+		idle := now.Idle + now.Iowait - was.Idle - was.Iowait
+		if busy := max(1-idle/time.Since(g.measured).Seconds(), 0); allowed.IsSet(int(core)) {
+			g.ours += busy
+		} else {
+			g.others += busy
+		}
+	}
+	g.measured, g.times, g.confined = time.Now(), stat.CPU, len(stat.CPU) > g.cores
+}
