@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -37,6 +38,7 @@ func (n *node) noteAbsences(ctx context.Context) error {
 			now := clock.Now()
 			if awake != 0 {
 				absent = max(absent, now.Sub(awake))
+				pace.Wakeups.Waited(max(now.Sub(awake)-awakeEvery, 0))
 			}
 			if awake = now; !n.site.Agent.Current() { // it may no longer own the desktops
 				return

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -59,6 +60,7 @@ type node struct {
 	fail     context.CancelCauseFunc
 	started  time.Time
 	disk     *metrics.Disk
+	booting  chan struct{} // held by the boot whose turn is next
 	reserve  *reserve.Reserve
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
@@ -75,7 +77,7 @@ type node struct {
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
 // The hook may be nil.
 func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
-	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), disk: metrics.NewDisk(vfs.OS)}
+	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), booting: make(chan struct{}, 1), disk: metrics.NewDisk(vfs.OS)}
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}
@@ -227,7 +229,7 @@ func (n *node) open(ctx context.Context) error {
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:     func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Admitted: n.admitted, Erase: n.erase,
+		Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,
 	})
 	if err != nil {
 		return err
@@ -281,14 +283,4 @@ func (n *node) erase(e ledger.Erasure) error {
 func (n *node) uplink() (scheduler cluster.Node, _ uplink.Policy) {
 	set := n.site.Agent.Uplink()
 	return n.site.Agent.Leader(), uplink.Policy{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * uplink.Mbit), CopyAhead: !set.NoCopyAhead}
-}
-
-func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Control, error)) {
-	var m *machine.Machine
-	var err error
-	n.site.Go(func() {
-		if _, err = n.depot.Readable(ctx, d.Spec.Layers); err == nil {
-			m, err = n.machines.Create(ctx, d.Name, d.Spec)
-		}
-	}, func() { done(m, err) })
 }

@@ -43,7 +43,9 @@ type Config struct {
 	Loop    loop.Loop
 	Log     *slog.Logger
 	Send    func(to cluster.Node, msg any)
-	Copies  *Throttle // shared by the node's replicas
+
+	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
+	Copies, Tidying *Throttle
 
 	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
 	MayWrite func(cluster.Member, store.Term) bool
@@ -258,14 +260,21 @@ func (r *Replica) tidy() {
 	}
 	var more bool
 	var err error
-	s := r.Store()
 	r.tidying = true
-	r.cfg.Loop.Go(func() { more, err = s.Tidy() }, func() {
-		if r.tidying = false; err != nil {
-			r.Touch(nil) // the store refuses that too, and is opened again as after any failure
-		} else if more {
-			r.tidy()
+	r.cfg.Tidying.acquire(func(release func()) {
+		if r.closing != nil {
+			release()
+			return
 		}
+		s := r.Store()
+		r.cfg.Loop.Go(func() { more, err = s.Tidy() }, func() {
+			release()
+			if r.tidying = false; err != nil {
+				r.Touch(nil) // the store refuses that too, and is opened again as after any failure
+			} else if more {
+				r.tidy()
+			}
+		})
 	})
 }
 

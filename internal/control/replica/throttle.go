@@ -1,10 +1,20 @@
 package replica
 
-// maxCopies keeps rebuilding from crowding out desktops' writes, on the LAN and on the disks.
-const maxCopies = 4
+import (
+	"time"
 
-// A Throttle bounds the batches that a node is copying to lagging peers. The zero value is ready for use.
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+)
+
+// maxThrottled keeps work in the background from crowding out desktops' writes, on the LAN and on the disks.
+const maxThrottled = 4
+
+// A Throttle bounds the pieces of one kind of work that a node has under way. The zero value never rests between them.
 type Throttle struct {
+	// Rest returns how long a place stays taken after a piece that took so long. If it is set, so is Loop.
+	Rest func(took time.Duration) time.Duration
+	Loop loop.Loop
+
 	busy    int
 	waiting []func(release func())
 }
@@ -15,13 +25,20 @@ func (t *Throttle) acquire(f func(release func())) {
 }
 
 func (t *Throttle) next() {
-	if t.busy == maxCopies || len(t.waiting) == 0 {
+	if t.busy == maxThrottled || len(t.waiting) == 0 {
 		return
 	}
 	f := t.waiting[0]
 	t.busy, t.waiting = t.busy+1, t.waiting[1:]
-	f(func() {
-		t.busy--
-		t.next()
-	})
+	if t.Rest == nil {
+		f(t.release)
+		return
+	}
+	began := t.Loop.Now()
+	f(func() { t.Loop.After(t.Rest(t.Loop.Now().Sub(began)), t.release) })
+}
+
+func (t *Throttle) release() {
+	t.busy--
+	t.next()
 }

@@ -66,6 +66,9 @@ type Config struct {
 	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.
 	Erase func(ledger.Erasure) error
 
+	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
+	Rest func(took time.Duration) time.Duration
+
 	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
 	Admitted func()
 
@@ -94,7 +97,7 @@ type Agent struct {
 	removing        map[string]bool     // folders
 	tasks           map[string]*task
 	searches        map[uint64]*search
-	copies          replica.Throttle
+	copies, tidying replica.Throttle
 	failureDetector failureDetector
 	nameSync        nameSync
 	orderRunner     *orderRunner
@@ -114,6 +117,7 @@ func Open(cfg Config) (*Agent, error) {
 		tasks: map[string]*task{}, searches: map[uint64]*search{}, proposed: map[ledger.Command]bool{},
 	}
 	a.uplink.Store(new(ledger.Uplink))
+	a.copies, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)

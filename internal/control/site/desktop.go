@@ -144,7 +144,7 @@ func (d *desktop) openReplica() {
 	d.replicaID = d.record.Spec.ID
 	d.replica = replica.Open(replica.Config{
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
-		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Changed: d.reconcile, Frozen: d.sealedOff,
+		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.record.Spec.ID == d.replicaID && d.record.MayWrite(m, term)
 		},

@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -196,6 +198,9 @@ func detach(blocks []store.Block) {
 // overlap. It cannot be cancelled, since the range must stay locked until every part is acknowledged or never can be.
 func (d *Disk) commit(count, size int, part func(from, to int) []store.Block) (err error) {
 	epoch, parts := d.user.Epoch(), max((count+size-1)/size, 1)
+	if parts == 1 {
+		defer func(began time.Time) { pace.Writes.Waited(time.Since(began)) }(time.Now())
+	}
 	unsent, answers := parts, make(chan error, parts)
 	_ = parallel.Chunks(count, size, func(from, to int) error {
 		blocks := part(from, to)

@@ -3,9 +3,11 @@
 package machine
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -16,6 +18,9 @@ const (
 	hashChunk = 32
 	fillChunk = 256
 )
+
+// hashPiece is how many pages of a whole memory are hashed between rests.
+const hashPiece = 2048
 
 // A Machine is a guest and the hash tree of its memory, in which a page of zeros is Absent.
 type Machine struct {
@@ -47,10 +52,8 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	m.tree = nil
 	dirty, err := m.Tracker().Scan()
 	if err == nil && tree == nil {
-		tree = hashtree.New(m.Memory().Pages())
-		dirty, err = m.Memory().Data()
-	}
-	if err == nil {
+		tree, err = m.hashAll(m.Tracker().Read)
+	} else if err == nil {
 		err = hashInto(tree, dirty, m.Tracker().Read)
 	}
 	if err != nil {
@@ -66,13 +69,22 @@ func (m *Machine) Read(numbers []page.Number, buf []byte) error {
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) {
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Peek) }
+
+func (m *Machine) hashAll(read func(page.Number, []byte) error) (*hashtree.Tree, error) {
 	numbers, err := m.Memory().Data()
 	if err != nil {
 		return nil, err
 	}
 	tree := hashtree.New(m.Memory().Pages())
-	return tree, hashInto(tree, numbers, m.Memory().Peek)
+	for some := range slices.Chunk(numbers, hashPiece) {
+		piece := pace.Begin()
+		err := hashInto(tree, some, read)
+		if piece.End(); err != nil {
+			return nil, err
+		}
+	}
+	return tree, nil
 }
 
 // Settle hashes the memory of a guest that has never run, and takes it as clean.

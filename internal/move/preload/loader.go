@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -70,6 +71,7 @@ func (l *Loader) catchUp(from *standby.Memory) error {
 	numbers := slices.Collect(hashtree.Diff(from.Tree(), l.put))
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
+		defer pace.Begin().End()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}

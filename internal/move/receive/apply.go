@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -50,6 +51,9 @@ func (in *intake) take(ctx context.Context, st protocol.Step) error {
 func (in *intake) apply(ctx context.Context, st protocol.Step) error {
 	if in.arrived {
 		return errors.New("a step came after the desktop had arrived")
+	}
+	if !st.Urgent && st.Seal == nil {
+		defer pace.Begin().End()
 	}
 	if st.Load {
 		in.load()

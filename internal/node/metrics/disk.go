@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
@@ -48,6 +49,7 @@ type timedFile struct {
 func (f timedFile) Sync() error {
 	began := time.Now()
 	err := f.File.Sync()
+	pace.Syncs.Waited(time.Since(began))
 	f.disk.syncs.Observe(time.Since(began).Seconds())
 	if err != nil {
 		f.disk.failures.Inc()

@@ -1,0 +1,129 @@
+// Package pace makes a daemon's bulk work give way to its desktops.
+//
+// Bulk work is what nobody waits for at that instant: copying memory and disks in and out, repair, compaction, and starting
+// processes. It runs at full speed while the signals are calm. Each time that one of them shows a wait, the share of all that
+// work is halved, and it doubles again for each calm second. The share is a number of goroutines: at 0.5, four pieces of
+// work that run side by side each rest for seven times as long as they took.
+//
+// Work is never queued and holds nothing while it rests, so pieces may nest, and a small one is not held up by a large one.
+// The cores and the disk are the process's, and so is the state here. A lower priority for some threads would not do:
+// a starved thread can hold up the whole Go runtime.
+package pace
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// leastShare keeps moves and repairs going when something else is what makes desktops wait.
+	leastShare = 0.25
+
+	// Waits that end within cutEvery of each other mostly had one cause, and count as one.
+	cutEvery = 200 * time.Millisecond
+
+	doublesIn   = time.Second
+	longestRest = time.Second
+
+	// A signal's usual wait is the shortest of the last one or two periods of this length.
+	usualOver = 10 * time.Second
+)
+
+// The signals, each with how much longer than usual a wait may be.
+var (
+	// Writes are desktops' small writes, until they are acknowledged. A tenth of what a user may notice leaves time to react.
+	Writes = &Signal{pacer: &process, tolerance: 50 * time.Millisecond}
+
+	// Syncs are those of this node's disk, which desktops on other nodes wait for too.
+	Syncs = &Signal{pacer: &process, tolerance: 50 * time.Millisecond}
+
+	// Wakeups are how late the control plane gets to run. A cutover needs about ten, one after another, within 250 ms.
+	Wakeups = &Signal{pacer: &process, tolerance: 15 * time.Millisecond}
+)
+
+var process pacer
+
+// A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
+type Piece struct {
+	pacer *pacer
+	began time.Time
+}
+
+// Begin starts a piece.
+func Begin() Piece { return process.begin() }
+
+// End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
+func (p Piece) End() {
+	time.Sleep(p.pacer.rest(time.Since(p.began), 0))
+	p.pacer.count(-1)
+}
+
+// RestAfter returns the rest that is due for a piece of bulk work, to a caller that cannot use Begin because it must not block.
+func RestAfter(took time.Duration) time.Duration { return process.rest(took, 1) }
+
+type pacer struct {
+	mu      sync.Mutex
+	workers int       // pieces that have not ended, resting or not
+	share   float64   // as of cut
+	cut     time.Time // zero if there has been none
+}
+
+func (p *pacer) begin() Piece {
+	p.count(1)
+	return Piece{p, time.Now()}
+}
+
+func (p *pacer) count(workers int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.workers += workers
+}
+
+func (p *pacer) rest(took time.Duration, uncounted int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rests := max(float64(p.workers+uncounted)/p.shareNow()-1, 0)
+	return min(time.Duration(rests*float64(took)), longestRest)
+}
+
+func (p *pacer) shareNow() float64 {
+	if p.cut.IsZero() {
+		return math.Inf(1)
+	}
+	return p.share * math.Exp2(float64(time.Since(p.cut))/float64(doublesIn))
+}
+
+// slowDown halves the share that is in use, which may be less than is allowed.
+func (p *pacer) slowDown() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.cut) >= cutEvery {
+		p.share, p.cut = max(min(p.shareNow(), float64(max(p.workers, 2)))/2, leastShare), time.Now()
+	}
+}
+
+// A Signal is one kind of wait that bulk work can lengthen. A wait that is usual does not count: a disk that is
+// always slow is no faster for being left idle.
+type Signal struct {
+	pacer     *pacer
+	tolerance time.Duration
+
+	mu            sync.Mutex
+	period        time.Time     // when the present one began
+	least, before time.Duration // the shortest wait in it, and in the one before
+}
+
+// Waited reports a wait that has just ended.
+func (s *Signal) Waited(wait time.Duration) {
+	s.mu.Lock()
+	if time.Since(s.period) >= usualOver {
+		s.period, s.before, s.least = time.Now(), s.least, wait
+	}
+	s.least = min(s.least, wait)
+	unusual := wait > min(s.least, s.before)+s.tolerance
+	s.mu.Unlock()
+	if unusual {
+		s.pacer.slowDown()
+	}
+}
