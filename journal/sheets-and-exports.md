@@ -23,3 +23,12 @@ Three ways were weighed, and only the last was built, so there are no figures to
   output must be a file and not a pipe, and that a desktop can outrun a slow export, which then ends with an error.
 
 An import reuses the import of images and then drops the name. It gets the checks on raw and qcow2 files, the second copy and `--on` that way.
+
+## A column is never passed over on a guess
+
+A staff list with `Username`, `RAM`, `Guest` and `CPUs` columns made ownerless stand-ins of the default size, and exited 0 with four warnings. Three rules were weighed.
+Refusing every unknown column is the safest, but nearly every real list has a `Full name` or a `Department`, and the release promised to ignore those.
+More synonyms alone only move the edge. So there are synonyms, and behind them a net: an unknown column is an error if its heading or its cells suggest a setting that has no column of its own.
+`Work phone` beside `Work` passes, and `Email` with no user column does not. A false alarm costs one `--ignore`, and a miss costs 12,000 wrong desktops.
+
+A second run compared only cells with the desktops that exist, so `--guest qemu` was answered with "unchanged". A flag that was given now counts as the cell that it fills, and one that was left out says nothing.

@@ -25,12 +25,19 @@ func checkName(kind, name string) error {
 	return nil
 }
 
-// checkUser is checkName for a field that may be empty.
+func requireUser(name string) error {
+	if err := cluster.CheckUser(name); err != nil {
+		return invalid("user %w", err)
+	}
+	return nil
+}
+
+// checkUser is requireUser for a field that may be empty.
 func checkUser(name string) error {
 	if name == "" {
 		return nil
 	}
-	return checkName("user", name)
+	return requireUser(name)
 }
 
 // settleID gives a request that has no ID a random one, so that nodes can repeat it to each other.

@@ -28,7 +28,7 @@ const catchUpWithin = hedgeAfter / 3
 // that answered owing the news to those that did not, and adds the IDs that were found, which are all that a gateway knows.
 // It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
-	if err := checkName("user", q.GetUser()); err != nil {
+	if err := requireUser(q.GetUser()); err != nil {
 		return nil, err
 	}
 	all := q.GetTokenId() == ""
@@ -92,7 +92,7 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
 	site, err := s.chooseSite(q.GetSite())
-	if err = cmp.Or(err, checkName("user", q.GetUser())); err != nil {
+	if err = cmp.Or(err, requireUser(q.GetUser())); err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {

@@ -21,7 +21,7 @@ const homeContacts, otherContacts = 3, 5
 
 func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*apiv1.IssueTokenResponse, error) {
 	id, err := parseTokenID(q.GetTokenId())
-	switch err = cmp.Or(checkName("user", q.GetUser()), err); {
+	switch err = cmp.Or(requireUser(q.GetUser()), err); {
 	case err != nil:
 		return nil, err
 	case id.Expired(time.Now()):

@@ -18,7 +18,7 @@ import (
 func alice() *apiv1.Desktop {
 	return &apiv1.Desktop{
 		Name: "alice", State: apiv1.DesktopState_DESKTOP_STATE_RUNNING, Site: "harbor", Host: "harbor/n2", Epoch: 4,
-		MemoryBytes: 256 << 20, Image: "debian",
+		MemoryBytes: 256 << 20, Image: "debian", Guest: "standin",
 		Moves:  []*apiv1.Move{{Id: "m1", To: "downtown", State: apiv1.MoveState_MOVE_STATE_COPYING, Reason: "\u009b2J\u202e"}},
 		Stalls: []*apiv1.Stall{{Cause: "no quorum"}},
 	}
@@ -125,8 +125,8 @@ func TestDesktopVerbsMakeTheirOwnCalls(t *testing.T) {
 
 func TestDesktopListAndShow(t *testing.T) {
 	fakeCluster(t, &fakeNode{desktop: alice(), silent: []string{"airport"}}, &fakeNode{})
-	require.Equal(t, outcome{exitUnreachable, `NAME   STATE    SITE    HOST       EPOCH  MEMORY   IMAGE   USER  PINNED  MOVING TO
-alice  running  harbor  harbor/n2  4      256 MiB  debian  -     -       downtown
+	require.Equal(t, outcome{exitUnreachable, `NAME   STATE    SITE    HOST       EPOCH  MEMORY   IMAGE   USER  GUEST    PINNED  MOVING TO
+alice  running  harbor  harbor/n2  4      256 MiB  debian  -     standin  -       downtown
 `, "driftdesk: no answer from airport\n"}, invoke(t.Context(), "desktop list"))
 
 	plain, asJSON := succeed(t, "desktop show alice"), succeed(t, "desktop show alice --json")

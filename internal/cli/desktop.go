@@ -87,7 +87,7 @@ func printState(w io.Writer, d *apiv1.Desktop) {
 }
 
 func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
-	rows := [][]string{{"NAME", "STATE", "SITE", "HOST", "EPOCH", "MEMORY", "IMAGE", "USER", "PINNED", "MOVING TO"}}
+	rows := [][]string{{"NAME", "STATE", "SITE", "HOST", "EPOCH", "MEMORY", "IMAGE", "USER", "GUEST", "PINNED", "MOVING TO"}}
 	for _, d := range desktops {
 		var destination string
 		for _, m := range d.GetMoves() {
@@ -97,7 +97,7 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 		}
 		rows = append(rows, []string{
 			d.GetName(), show.State(d.GetState()), d.GetSite(), d.GetHost(), fmt.Sprint(d.GetEpoch()),
-			show.Bytes(d.GetMemoryBytes()), d.GetImage(), d.GetUser(), either(d.GetPin() == nil, "", "yes"), destination,
+			show.Bytes(d.GetMemoryBytes()), d.GetImage(), d.GetUser(), d.GetGuest(), either(d.GetPin() == nil, "", "yes"), destination,
 		})
 	}
 	show.Table(w, rows)
@@ -115,6 +115,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"host", d.GetHost()},
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
+		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
 		{"overlay", show.Bytes(d.GetOverlayBytes())},

@@ -96,7 +96,7 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 		Args:    takes("NAME", "FILE"),
 	}
 	parent, open := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as"), diskFileFlag(cmd)
-	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), guestFlags(cmd, "off"), jsonFlag(cmd)
+	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), oneGuestFlags(cmd, idleProfile), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (err error) {
 		ctx, id := cmd.Context(), client.NewID()
 		guest, err := readGuest()
@@ -107,7 +107,7 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 			RequestId: id, Name: args[0], User: *user, Image: "import-" + id, PrivateImage: true,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		}
-		if err := cluster.CheckName(*user); err != nil && *user != "" {
+		if err := cluster.CheckUser(*user); err != nil && *user != "" {
 			return exitf(exitUsage, "--user: %w", err)
 		}
 		source, err := open(args[1])

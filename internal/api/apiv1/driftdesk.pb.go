@@ -1721,6 +1721,10 @@ type Desktop struct {
 	WorkSite string `protobuf:"bytes,31,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
 	// Set while it is deleted.
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// A virtual machine's processors.
+	Cpus uint32 `protobuf:"varint,50,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
+	GuestArgsDigest string `protobuf:"bytes,51,opt,name=guest_args_digest,json=guestArgsDigest,proto3" json:"guest_args_digest,omitempty"`
 	// It is stopped because its guest shut itself down, and not by an operator's order.
 	PoweredOff    bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1902,6 +1906,20 @@ func (x *Desktop) GetDeletion() *Deletion {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *Desktop) GetCpus() uint32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Desktop) GetGuestArgsDigest() string {
+	if x != nil {
+		return x.GuestArgsDigest
+	}
+	return ""
 }
 
 func (x *Desktop) GetPoweredOff() bool {
@@ -9883,7 +9901,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xc3\x05\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x83\x06\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -9907,7 +9925,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03pin\x18\x12 \x01(\v2\x11.driftdesk.v1.PinR\x03pin\x12\x1b\n" +
 	"\thome_site\x18\x1e \x01(\tR\bhomeSite\x12\x1b\n" +
 	"\twork_site\x18\x1f \x01(\tR\bworkSite\x122\n" +
-	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x1f\n" +
+	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
+	"\x04cpus\x182 \x01(\rR\x04cpus\x12*\n" +
+	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
 	"poweredOff\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +

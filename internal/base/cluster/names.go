@@ -41,3 +41,16 @@ func CheckName(name string) error {
 	}
 	return nil
 }
+
+var validUser = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@+'-]{0,127}$`)
+
+// CheckUser says why name cannot be a user's, if it cannot. It may be a mail address, as many logins are.
+func CheckUser(name string) error {
+	if !validUser.MatchString(name) {
+		return fmt.Errorf("name %.140q must be 1 to 128 letters, digits or any of . _ - @ + ', and start with a letter or digit", name)
+	}
+	return nil
+}
+
+// Fold returns the form that two names share if they differ only in letter case.
+func Fold(name string) string { return strings.ToLower(name) }

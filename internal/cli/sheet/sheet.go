@@ -2,37 +2,27 @@
 package sheet
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
-const maxBytes = 16 << 20
-
-var (
-	required = []string{"name", "home", "work"}
-	known    = slices.Concat(required, []string{"user", "image", "memory"})
-
-	newlines = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	spacing  = strings.NewReplacer(" ", "", "_", "", "-", "")
-	synonyms = map[string]string{"desktop": "name", "homesite": "home", "worksite": "work"}
-)
-
-// A Row describes one desktop. User, Image and Memory are zero where the file leaves them out.
+// A Row describes one desktop. Its fields are zero where the file leaves them out.
 type Row struct {
-	Line                          int
-	Name, Home, Work, User, Image string
-	Memory                        config.Size
+	Line                                 int
+	Name, Home, Work, User, Image, Guest string
+	Memory                               config.Size
+	CPUs                                 int
 }
 
 // Errorf returns an error that names the row's line.
@@ -40,41 +30,45 @@ func (r Row) Errorf(format string, args ...any) error {
 	return fmt.Errorf("line %d: %w", r.Line, fmt.Errorf(format, args...))
 }
 
+// Options say which of a sheet's columns matter.
+type Options struct {
+	// Required columns must be there, and filled in every row.
+	Required []Column
+
+	// OnlyRequired leaves every other column unread, and lets a row's cells be empty.
+	OnlyRequired bool
+
+	// Ignore has headings to pass over, whatever they look like.
+	Ignore []string
+
+	// Ignored is told of each other heading that is passed over, unless OnlyRequired is set.
+	Ignored func(heading string)
+}
+
 // Read returns every row, or else an error that joins one for each bad row.
-// The text is UTF-8, or UTF-16 with a byte order mark. Read tells ignore of each heading that it does not know.
-func Read(r io.Reader, ignore func(heading string)) ([]Row, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxBytes+1))
-	switch {
-	case err != nil:
+// The text is UTF-8, or UTF-16 with a byte order mark.
+func Read(r io.Reader, o Options) ([]Row, error) {
+	t, err := readTable(r, o.Required)
+	if err != nil {
 		return nil, err
-	case len(text) > maxBytes:
-		return nil, fmt.Errorf("a list of desktops is at most %s", config.Size(maxBytes))
-	case bytes.IndexByte(text, 0) >= 0:
-		return nil, errors.New("this is not text: save the sheet as CSV in UTF-8")
 	}
-	t, err := open(newlines.Replace(string(text)), ignore)
+	at, err := t.assign(o)
 	if err != nil {
 		return nil, err
 	}
 	var rows []Row
 	var faults []error
-	lines := map[string]int{}
-	for {
-		cells, line, err := t.next()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, errors.Join(append(faults, err)...)
-		}
-		row, err := t.row(cells, line)
-		if first, repeated := lines[row.Name]; err == nil && repeated {
-			err = row.Errorf("desktop %s is also on line %d", row.Name, first)
+	named := map[string]Row{}
+	for _, record := range t.records {
+		row, err := t.row(record, at, o)
+		if first, repeated := named[cluster.Fold(row.Name)]; err == nil && repeated && row.Name != "" {
+			err = row.Errorf("desktop %s is also on line %d", row.Name, first.Line)
 		}
 		if err != nil {
 			faults = append(faults, err)
 			continue
 		}
-		rows, lines[row.Name] = append(rows, row), line
+		rows, named[cluster.Fold(row.Name)] = append(rows, row), row
 	}
 	if len(faults) > 0 {
 		return nil, errors.Join(faults...)
@@ -85,96 +79,57 @@ func Read(r io.Reader, ignore func(heading string)) ([]Row, error) {
 	return rows, nil
 }
 
-type table struct {
-	*csv.Reader
-	columns []string // empty where a column has no heading
-}
-
-// open reads up to the header, which is the first row with several cells. The separator is the one that gives it a known column.
-func open(text string, ignore func(string)) (*table, error) {
-	for _, separator := range ",;\t" {
-		t := &table{Reader: csv.NewReader(strings.NewReader(text))}
-		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
-		cells, line, err := t.next()
-		for err == nil && len(cells) == 1 {
-			cells, line, err = t.next()
-		}
-		for _, cell := range cells {
-			column := spacing.Replace(strings.ToLower(cell))
-			if synonym, ok := synonyms[column]; ok {
-				column = synonym
-			}
-			t.columns = append(t.columns, column)
-		}
-		if slices.ContainsFunc(t.columns, func(c string) bool { return slices.Contains(known, c) }) {
-			return t, t.checkHeader(cells, Row{Line: line}, ignore)
+func (t *table) row(record record, at map[Column]int, o Options) (Row, error) {
+	r := Row{Line: record.line}
+	for i, cell := range record.cells {
+		if cell != "" && t.header.cell(i) == "" {
+			return r, r.Errorf("%.80q is in column %d, which has no heading", cell, i+1)
 		}
 	}
-	return nil, errors.New("the file must begin with a header such as name,home,work, separated by commas, semicolons or tabs")
-}
-
-func (t *table) checkHeader(cells []string, header Row, ignore func(string)) error {
-	for i, column := range t.columns {
-		switch {
-		case column == "":
-		case !slices.Contains(known, column):
-			ignore(cells[i])
-		case slices.Index(t.columns, column) < i:
-			return header.Errorf("there are two %s columns", column)
-		}
-	}
-	for _, column := range required {
-		if !slices.Contains(t.columns, column) {
-			return header.Errorf("there is no %s column", column)
-		}
-	}
-	return nil
-}
-
-// next returns the next row that is not blank, trimmed, and without the empty cells at its end.
-func (t *table) next() (cells []string, line int, err error) {
-	for len(cells) == 0 {
-		if cells, err = t.Read(); err != nil {
-			if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-				err = Row{Line: bad.StartLine}.Errorf("%w", bad.Err)
-			}
-			return nil, 0, err
-		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(cells[i])
-		}
-		for len(cells) > 0 && cells[len(cells)-1] == "" {
-			cells = cells[:len(cells)-1]
-		}
-	}
-	line, _ = t.FieldPos(0)
-	return cells, line, nil
-}
-
-func (t *table) row(cells []string, line int) (Row, error) {
-	values := map[string]string{}
-	for i, cell := range cells {
-		if i < len(t.columns) && t.columns[i] != "" {
-			values[t.columns[i]] = cell
-		} else if cell != "" {
-			return Row{}, Row{Line: line}.Errorf("%.80q is in column %d, which has no heading", cell, i+1)
-		}
-	}
-	r := Row{Line: line, Name: values["name"], Home: values["home"], Work: values["work"], User: values["user"], Image: values["image"]}
-	for _, column := range known {
+	for _, m := range meanings {
+		i, ok := at[m.column]
 		var err error
-		switch value := values[column]; {
-		case value == "" && slices.Contains(required, column):
+		switch cell := record.cell(i); {
+		case ok && cell != "":
+			_, unit := recognize(t.header.cells[i])
+			err = r.set(m.column, cell, unit)
+		case ok && !o.OnlyRequired && slices.Contains(o.Required, m.column):
 			err = errors.New("the cell is empty")
-		case value == "":
-		case column == "memory":
-			r.Memory, err = config.ParseMemory(value)
-		default:
-			err = cluster.CheckName(value)
 		}
 		if err != nil {
-			return r, r.Errorf("column %s: %w", column, err)
+			return r, r.Errorf("column %s: %w", m.column, err)
 		}
 	}
 	return r, nil
+}
+
+var bareNumber = regexp.MustCompile(`^[\d.]+$`)
+
+// set reads a cell that is not empty. unit is that of a bare number of memory, if the heading has one.
+func (r *Row) set(column Column, cell, unit string) (err error) {
+	switch column {
+	case Memory:
+		if bareNumber.MatchString(cell) {
+			cell += unit
+		}
+		r.Memory, err = config.ParseMemory(strings.Join(strings.Fields(cell), " "))
+		return err
+	case CPUs:
+		n, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64) // a spreadsheet may add decimals
+		if err != nil || n < 1 || n > math.MaxInt16 || n != math.Trunc(n) {
+			return fmt.Errorf("%.40q is not a number of processors, such as 4", cell)
+		}
+		r.CPUs = int(n)
+		return nil
+	case Guest:
+		if r.Guest = plain(cell); r.Guest != qemu.Command && r.Guest != standin.Command {
+			return fmt.Errorf("%.40q is neither %s nor %s", cell, standin.Command, qemu.Command)
+		}
+		return nil
+	case User:
+		r.User = cell
+		return cluster.CheckUser(cell)
+	}
+	*map[Column]*string{Name: &r.Name, Home: &r.Home, Work: &r.Work, Image: &r.Image}[column] = cell
+	return cluster.CheckName(cell)
 }

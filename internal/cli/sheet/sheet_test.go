@@ -11,8 +11,10 @@ import (
 
 const clean = "name,home,work,user,image,memory\nann,north,south,ann.lee,office,1.5GiB\nbob,west,north,,,\n"
 
+var desktops = Options{Required: []Column{Name, Home, Work}, Ignored: func(string) {}}
+
 func read(t *testing.T, text string) []Row {
-	rows, err := Read(strings.NewReader(text), func(string) {})
+	rows, err := Read(strings.NewReader(text), desktops)
 	require.NoError(t, err, text)
 	for i := range rows {
 		rows[i].Line = 0
@@ -38,46 +40,74 @@ func TestEveryWayOfSavingGivesTheSameRows(t *testing.T) {
 
 func TestErrorsNameTheirLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                            "must begin with a header",
-		"ann,north,south\n" + clean:   "must begin with a header",
-		"PK\x03\x04\x00":              "save the sheet as CSV",
-		"name,home,work\n":            "no desktop follows",
-		"\nname;home\n":               "line 2: there is no work column",
-		"name,home,work,Home":         "line 1: there are two home columns",
-		clean + "\nann,a,b":           "line 5: desktop ann is also on line 2",
-		clean + "a/b,a,b\nc,,b":       `line 4: column name: name "a/b" .*\nline 5: column home: the cell is empty`,
-		clean + "c,a,b,,,512":         `line 4: column memory: "512" must be a size`,
-		clean + `c,a,b,,,"1,5GiB"`:    "line 4: column memory",
-		clean + "c,a,b,,,1,5GiB":      `line 4: "5GiB" is in column 7`,
-		clean + "\"c,a,b\nd,a,b\n":    "line 4: .*quoted",
-		strings.Repeat(clean, 200000): "at most 16",
+		"":                                 "must begin with a header",
+		"ann,north,south\n" + clean:        "must begin with a header",
+		"PK\x03\x04\x00":                   "save the sheet as CSV",
+		"name,home,work\n":                 "no desktop follows",
+		clean + "ANN,a,b":                  "line 4: desktop ANN is also on line 2",
+		"name,home,work,cpus\na,b,c,2.5":   "line 2: column cpus",
+		"name,home,work,guest\na,b,c,xen":  "line 2: column guest",
+		"name,home,work,User,Login\na,b,c": "two user columns",
+		"\nname;home\n":                    "line 2: there is no work column",
+		"name,home,work,Home":              "line 1: there are two home columns",
+		clean + "\nann,a,b":                "line 5: desktop ann is also on line 2",
+		clean + "a/b,a,b\nc,,b":            `line 4: column name: name "a/b" .*\nline 5: column home: the cell is empty`,
+		clean + "c,a,b,,,512":              `line 4: column memory: "512" must be a size`,
+		clean + `c,a,b,,,"1,5GiB"`:         "line 4: column memory",
+		clean + "c,a,b,,,1,5GiB":           `line 4: "5GiB" is in column 7`,
+		clean + "\"c,a,b\nd,a,b\n":         "line 4: .*quoted",
+		strings.Repeat(clean, 200000):      "at most 16",
 	} {
-		rows, err := Read(strings.NewReader(text), func(string) {})
+		rows, err := Read(strings.NewReader(text), desktops)
 		require.Error(t, err, want)
 		require.Regexp(t, want, err.Error())
 		require.Empty(t, rows)
 	}
 }
 
+func TestHeadingsAreReadAsTheirAuthorsMeantThem(t *testing.T) {
+	want := []Row{{Name: "NL-1", Home: "Harbor", Work: "b", User: "o'neil@example.org", Memory: 2 << 30, Guest: "qemu", CPUs: 4}}
+	for _, text := range []string{
+		"Full name,Desktop,Username,Home Site,Work Site,RAM,Guest,CPUs\nO Neil,NL-1,o'neil@example.org,Harbor,b,2 GiB,qemu,4",
+		"Staff, May\nName,Desktop name,Owner,Home,Work,Memory (GiB),Kind,vCPUs\nO Neil,NL-1,o'neil@example.org,Harbor,b,2,QEMU,4.0",
+		"VM|Name|Login|home_site|work_site|ram_mib|Guest type|# Cores\nNL-1|O Neil|o'neil@example.org|Harbor|b|2048|Qemu|4",
+	} {
+		require.Equal(t, want, read(t, text), text)
+	}
+}
+
 func TestOtherColumnsAreReportedAndIgnored(t *testing.T) {
 	var ignored []string
-	rows, err := Read(strings.NewReader("name,Remarks,home,work,memroy\nann,\"new, 1 May\",a,b,1GiB"), func(heading string) { ignored = append(ignored, heading) })
+	options := desktops
+	options.Ignore, options.Ignored = []string{"disk"}, func(heading string) { ignored = append(ignored, heading) }
+	rows, err := Read(strings.NewReader("name,Remarks,home,work,Work phone,user,User email,Disk,Cost centre,Team\nann,\"new, 1 May\",a,b,1,ann,a@b,1GiB,7,x"), options)
 	require.NoError(t, err)
-	require.Equal(t, []Row{{Line: 2, Name: "ann", Home: "a", Work: "b"}}, rows)
-	require.Equal(t, []string{"Remarks", "memroy"}, ignored)
+	require.Equal(t, []Row{{Line: 2, Name: "ann", Home: "a", Work: "b", User: "ann"}}, rows)
+	require.Equal(t, []string{"Remarks", "Work phone", "User email", "Cost centre", "Team"}, ignored)
+}
+
+func TestAColumnThatMayBeASettingIsNeverPassedOver(t *testing.T) {
+	for column, want := range map[string]string{
+		"memroy\n1": "meant as memory", "Size\n8 GB": "meant as memory", "RAM needed\n8": "meant as memory", "uesr\nann": "meant as user",
+		"E-mail\na@b": "meant as user", "Type\nqemu": "meant as guest", "No. of CPUs\n4": "meant as cpus", "OS\ndebian": "meant as image",
+		"Disk size\n60 GB": "a sheet cannot make", "Workload\noff": "a sheet cannot make",
+	} {
+		_, err := Read(strings.NewReader("name,home,work,"+strings.Replace(column, "\n", "\nann,a,b,", 1)), desktops)
+		require.ErrorContains(t, err, want, column)
+	}
 }
 
 func FuzzRead(f *testing.F) {
 	f.Add(clean)
 	f.Add("\ufeffTitle\r\n\"Work\";name;home\r\na; \"b\";c\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, err := Read(strings.NewReader(text), func(string) {})
+		rows, err := Read(strings.NewReader(text), desktops)
 		if err != nil {
 			return
 		}
-		again := "name,home,work,user,image,memory\n"
+		again := "name,home,work,user,image,guest,cpus,memory\n"
 		for _, r := range rows {
-			again += strings.Join([]string{r.Name, r.Home, r.Work, r.User, r.Image, ""}, ",")
+			again += strings.Join([]string{r.Name, r.Home, r.Work, r.User, r.Image, r.Guest, strings.TrimPrefix(fmt.Sprint(r.CPUs), "0"), ""}, ",")
 			if r.Memory != 0 {
 				again += fmt.Sprint(int64(r.Memory))
 			}

@@ -74,14 +74,26 @@ func (d *Driver) Check(c guest.Config) error {
 	return d.try(c)
 }
 
-func (d *Driver) validate(c guest.Config) error {
-	if c.MemoryBytes < MinMemory || c.MemoryBytes%mib != 0 {
+// CheckHardware says why no node could run a guest of this memory and these Args, if none could.
+func CheckHardware(memoryBytes int64, args string) error {
+	if memoryBytes < MinMemory || memoryBytes%mib != 0 {
 		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", MinMemory/mib)
 	}
-	if err := process.Check(c, d.options.Tracker); err != nil {
+	_, err := parseSettings(args)
+	return err
+}
+
+// CPUs returns how many processors a guest has, by Args that have passed a check.
+func CPUs(args string) int {
+	s, _ := parseSettings(args)
+	return s.CPUs
+}
+
+func (d *Driver) validate(c guest.Config) error {
+	if err := CheckHardware(c.MemoryBytes, c.Args); err != nil {
 		return err
 	}
-	if _, err := parseSettings(c.Args); err != nil {
+	if err := process.Check(c, d.options.Tracker); err != nil {
 		return err
 	}
 	if _, err := exec.LookPath(d.options.Program); err != nil {

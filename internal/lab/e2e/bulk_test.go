@@ -41,6 +41,19 @@ func TestDesktopsFromASheetGetReadyForTheirCommutes(t *testing.T) {
 	require.Equal(t, ann.GetEpoch(), w.desktop("ann").show().GetEpoch())
 	require.Equal(t, "ann", ann.GetUser())
 
+	for want, flags := range map[string][]string{
+		"bob exists with guest standin, not qemu":        {"--guest", "qemu"},
+		"bob exists with 1.0 MiB of memory, not 2.0 MiB": {"--memory", "2MiB"},
+		"bob exists with image base, not office":         {"--image", "office"},
+		"bob exists with another workload":               {"--workload", w.write("busy.toml", []byte("dirty_mib_s = 1"))},
+	} {
+		require.Contains(t, w.fails(refused, append(create(good), flags...)...), want)
+	}
+	require.Contains(t, w.must(create("ANN;South;NORTH;Ann;2MiB")...), "ann is unchanged")
+	require.Contains(t, w.must(create("cy;north;north;cy@example.org")...), "1 created")
+	require.Regexp(t, `cy +running.* cy@example.org +standin`, w.must("desktop", "list"))
+	w.must("token", "issue", "cy@example.org", "--out", "-")
+
 	w.must("desktop", "stop", "bob")
 	require.Contains(t, w.must(create("bob;south;north")...), "1 updated")
 	ready(`bob +north +south +yes`)

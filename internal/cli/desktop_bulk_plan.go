@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/sheet"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
+)
+
+// An inventory is what a cluster has before a sheet changes anything.
+type inventory struct {
+	sites    []string
+	images   []*apiv1.Image
+	desktops map[string]*apiv1.Desktop
+
+	siteNames, imageNames, desktopNames, userNames spelling
+}
+
+// takeInventory needs every site, since one that is silent may have any of the desktops.
+func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) {
+	v := &inventory{desktops: map[string]*apiv1.Desktop{}, siteNames: spelling{}, imageNames: spelling{}, desktopNames: spelling{}, userNames: spelling{}}
+	status, err := api.Status(ctx, &apiv1.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, site := range status.GetSites() {
+		v.sites = append(v.sites, site.GetName())
+		v.siteNames.add(site.GetName())
+	}
+	images, err := api.ListImages(ctx, &apiv1.ListImagesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	v.images = images.GetImages()
+	for _, image := range v.images {
+		v.imageNames.add(image.GetName())
+	}
+	desktops, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{WithDeleted: true})
+	for _, d := range desktops.GetDesktops() {
+		v.desktops[d.GetName()] = d
+		v.desktopNames.add(d.GetName())
+		v.userNames.add(d.GetUser())
+	}
+	return v, cmp.Or(err, incomplete(desktops.GetUnreachableSites()), incomplete(images.GetUnreachableSites()))
+}
+
+// A step is what one row of a sheet asks for, with the flags in its empty cells, and its names as the cluster spells them.
+type step struct {
+	sheet.Row
+	wish     guestWish
+	existing *apiv1.Desktop // or nil
+}
+
+// plan returns a step for each row, or else an error that joins one for each row that cannot be carried out.
+// It tells respelled of each name that it takes for another.
+func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respelled func(typed, known string)) (steps []step, err error) {
+	told := map[string]bool{}
+	spell := func(names spelling, typed string) string {
+		known := names.of(typed)
+		if known != typed && !told[typed] {
+			told[typed] = true
+			respelled(typed, known)
+		}
+		return known
+	}
+	var faults []error
+	for _, row := range rows {
+		row.Name, row.Home, row.Work = spell(v.desktopNames, row.Name), spell(v.siteNames, row.Home), spell(v.siteNames, row.Work)
+		row.User, row.Image = spell(v.userNames, row.User), spell(v.imageNames, cmp.Or(row.Image, image))
+		v.userNames.add(row.User) // so a new user's first spelling holds for their other rows
+		s := step{Row: row, existing: v.desktops[row.Name]}
+		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
+		if s.wish.kind == qemu.Command {
+			s.wish.cpus = cmp.Or(row.CPUs, flags.cpus)
+		} else {
+			s.wish.profile = flags.profile
+		}
+		if err := v.check(s); err != nil {
+			faults = append(faults, row.Errorf("%w", err))
+		}
+		steps = append(steps, s)
+	}
+	return steps, errors.Join(faults...)
+}
+
+func (v *inventory) check(s step) error {
+	for _, site := range []string{s.Home, s.Work} {
+		if !slices.Contains(v.sites, site) {
+			return fmt.Errorf("there is no site %s: the sites are %s", site, strings.Join(v.sites, ", "))
+		}
+	}
+	switch g := s.wish.choose(); {
+	case s.CPUs != 0 && g.kind != qemu.Command:
+		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
+	case s.existing != nil:
+		return s.checkExisting()
+	case s.Image == "":
+		return fmt.Errorf("desktop %s has no image: add an image column, or give --image", s.Name)
+	case !slices.ContainsFunc(v.images, func(i *apiv1.Image) bool { return i.GetName() == s.Image && i.GetSite() == s.Home }):
+		return fmt.Errorf("site %s has no image %s: see 'image list' and 'image push'", s.Home, s.Image)
+	case g.kind == qemu.Command:
+		return qemu.CheckHardware(int64(g.memory), g.args)
+	}
+	return nil
+}
+
+// checkExisting refuses to call a desktop done that differs from what was asked in a way that cannot be changed.
+func (s step) checkExisting() error {
+	d, w := s.existing, s.wish
+	differs := func(has, asked string) error {
+		return fmt.Errorf("desktop %s exists with %s, not %s: that cannot be changed, so correct the row or the flag", s.Name, has, asked)
+	}
+	switch {
+	case d.GetDeletion() != nil:
+		return fmt.Errorf("desktop %s is deleted: take the row out, or see 'desktop restore' and 'desktop erase'", s.Name)
+	case s.Image != "" && s.Image != d.GetImage():
+		return differs("image "+d.GetImage(), s.Image)
+	case w.kind != d.GetGuest():
+		return differs("guest "+d.GetGuest(), w.kind)
+	case w.memory != 0 && uint64(w.memory) != d.GetMemoryBytes():
+		return differs(show.Bytes(d.GetMemoryBytes())+" of memory", show.Bytes(uint64(w.memory)))
+	case (w.cpus != 0 || w.profile != nil) && d.GetGuestArgsDigest() == "":
+		return fmt.Errorf("desktop %s exists, and site %s must be upgraded before its CPUs or workload can be compared", s.Name, d.GetSite())
+	case w.cpus != 0 && w.cpus != int(d.GetCpus()):
+		return differs(fmt.Sprint(d.GetCpus(), " CPUs"), fmt.Sprint(w.cpus))
+	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
+		return differs("another workload", "this one")
+	case s.User != "" && s.User != d.GetUser() && !halfMade(d):
+		return fmt.Errorf("desktop %s exists, and is not user %s's: see 'desktop assign'", s.Name, s.User)
+	}
+	return nil
+}
+
+// halfMade reports whether a run may have ended before it gave the desktop its user. The commute is set last,
+// so a desktop that has one and no user was taken from its user on purpose.
+func halfMade(d *apiv1.Desktop) bool { return d.GetUser() == "" && d.GetHomeSite() == "" }
+
+const (
+	created   = "created"
+	updated   = "updated"
+	unchanged = "unchanged"
+)
+
+func (s step) effect() string {
+	switch d := s.existing; {
+	case d == nil:
+		return created
+	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work:
+		return updated
+	}
+	return unchanged
+}
+
+func (s step) apply(ctx context.Context, api *client.Client) (err error) {
+	switch effect, g := s.effect(), s.wish.choose(); {
+	case effect == unchanged:
+		return nil
+	case effect == created:
+		_, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
+			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
+		})
+	case s.User != "" && halfMade(s.existing):
+		_, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User})
+	}
+	if err == nil {
+		_, err = api.SetCommute(ctx, &apiv1.SetCommuteRequest{Name: s.Name, HomeSite: s.Home, WorkSite: s.Work})
+	}
+	return err
+}

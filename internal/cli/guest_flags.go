@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+)
+
+const (
+	idleProfile = "dirty_mib_s = 0\ndisk_off = true\n"
+	maxProfile  = 64 << 10
+
+	usualMemory = 256 << 20
+)
+
+// A guestWish is what someone has asked of a desktop's guest. A field is zero if they have not said.
+type guestWish struct {
+	kind    string
+	memory  config.Size
+	cpus    int
+	profile *string // a stand-in's workload, in TOML
+}
+
+// A guestChoice is what a new desktop runs.
+type guestChoice struct {
+	kind, args string
+	memory     uint64
+}
+
+// guestFlags adds the flags that make a wish.
+func guestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
+	flags := cmd.Flags()
+	size := flags.String("memory", config.Size(usualMemory).String(), "the `SIZE` of its memory")
+	kind := flags.String("guest", standin.Command, "the `KIND` of desktop: standin or qemu")
+	profile := flags.String("workload", "", "a stand-in's profile `FILE`, or \"off\"")
+	cpus := flags.Int("cpus", qemu.DefaultCPUs, "a qemu guest's `NUMBER` of processors")
+	return func() (w guestWish, err error) {
+		if flags.Changed("memory") {
+			if w.memory, err = config.ParseMemory(*size); err != nil {
+				return w, exitf(exitUsage, "--memory: %w", err)
+			}
+		}
+		if flags.Changed("guest") {
+			if w.kind = *kind; w.kind != standin.Command && w.kind != qemu.Command {
+				return w, exitf(exitUsage, "--guest %.40q is neither standin nor qemu", *kind)
+			}
+		}
+		if flags.Changed("cpus") {
+			if w.cpus = *cpus; w.cpus < 1 {
+				return w, exitf(exitUsage, "--cpus must be 1 or more")
+			}
+		}
+		if *profile != "" {
+			text, err := readProfile(*profile)
+			if w.profile = &text; err != nil {
+				return w, exitf(exitUsage, "--workload %s: %w", *profile, err)
+			}
+		}
+		return w, nil
+	}
+}
+
+// oneGuestFlags is guestFlags for a command that makes one desktop. A stand-in has the usual profile unless it is given another.
+func oneGuestFlags(cmd *cobra.Command, usualProfile string) (read func() (guestChoice, error)) {
+	readWish := guestFlags(cmd)
+	return func() (guestChoice, error) {
+		w, err := readWish()
+		if err == nil {
+			err = w.checkUsed(w.kind == qemu.Command, w.kind != qemu.Command)
+		}
+		if err != nil {
+			return guestChoice{}, err
+		}
+		w.profile = cmp.Or(w.profile, &usualProfile)
+		return w.choose(), nil
+	}
+}
+
+// checkUsed refuses a flag that is for a kind of guest of which there is none.
+func (w guestWish) checkUsed(anyQEMU, anyStandIn bool) error {
+	switch {
+	case w.profile != nil && !anyStandIn:
+		return exitError{exitUsage, errors.New("--workload is for a stand-in, not a qemu guest")}
+	case w.cpus != 0 && !anyQEMU:
+		return exitError{exitUsage, errors.New("--cpus needs --guest qemu")}
+	}
+	return nil
+}
+
+// choose fills in the defaults.
+func (w guestWish) choose() guestChoice {
+	g := guestChoice{kind: cmp.Or(w.kind, standin.Command), memory: uint64(cmp.Or(w.memory, usualMemory))}
+	if g.kind == qemu.Command {
+		g.args = fmt.Sprintf("cpus = %d\n", cmp.Or(w.cpus, qemu.DefaultCPUs))
+	} else if w.profile != nil {
+		g.args = *w.profile
+	}
+	return g
+}
+
+// readProfile checks only the file's form. Its values depend on the disk, which the node knows.
+func readProfile(path string) (string, error) {
+	if path == "off" {
+		return idleProfile, nil
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, maxProfile+1))
+	if err != nil {
+		return "", err
+	}
+	if len(text) > maxProfile {
+		return "", fmt.Errorf("a profile is at most %s", config.Size(maxProfile))
+	}
+	return string(text), config.Decode(text, new(workload.Profile))
+}
