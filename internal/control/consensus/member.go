@@ -119,6 +119,7 @@ type Member struct {
 	leader   atomic.Pointer[cluster.Node] // its name
 	heard    clock.Time                   // from the leader
 	campaign clock.Time
+	ticked   clock.Time
 	asked    clock.Time
 	leased   clock.Time
 	barriers []raft.ReadState // confirmed, and waiting for their entries
@@ -334,9 +335,19 @@ func (m *Member) campaignAfter(least time.Duration) {
 	m.campaign = m.cfg.Loop.Now().Add(least + time.Duration(m.cfg.Rand.Int64N(int64(spread))))
 }
 
+// discountAbsence keeps the time for which this node was starved or stopped from counting as its leader's silence.
+// The leader's messages are most likely waiting to be read, and an election would only add to the load.
+func (m *Member) discountAbsence(now clock.Time) {
+	if late := now.Sub(m.ticked) - tick; m.ticked != 0 && late > tick {
+		m.heard, m.campaign = min(m.heard.Add(late), now), min(m.campaign.Add(late), max(m.campaign, now.Add(patience)))
+	}
+	m.ticked = now
+}
+
 func (m *Member) tick() {
 	m.ticker.In(tick)
 	now := m.cfg.Loop.Now()
+	m.discountAbsence(now)
 	m.takeCensus(now)
 	if m.raft == nil {
 		return
