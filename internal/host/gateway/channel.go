@@ -21,6 +21,10 @@ const (
 	// gateway is not at fault. That is only for crashes and the like: a desktop that has moved says so itself.
 	lookAfter        = 150 * time.Millisecond
 	lookAfterPackets = 3
+
+	// Each search that finds no other host doubles the wait for the next, up to this. A desktop may be silent because its
+	// site is overloaded, and then all its neighbours are too.
+	lookAtLeastEvery = time.Second
 )
 
 type stage uint8
@@ -49,6 +53,8 @@ type clientChannel struct {
 	unanswered int           // packets since then
 	asking     time.Time     // when the first of those came, or the client was last told to wait
 	looking    bool
+	looked     time.Time     // when the last search ended
+	lookWait   time.Duration // from then until the next may begin
 }
 
 func (g *Gateway) channel(id access.ID) *clientChannel {
@@ -79,7 +85,7 @@ func (g *Gateway) passIn(ctx context.Context, l *clientChannel, packet []byte) {
 	if late {
 		l.asking = l.heard
 	}
-	if late && !l.looking {
+	if late && !l.looking && l.heard.Sub(l.looked) >= l.lookWait {
 		l.looking = true
 		kept := bytes.Clone(packet)
 		g.tasks.Go(func() { g.look(ctx, l, kept) })
@@ -105,8 +111,10 @@ func (g *Gateway) look(ctx context.Context, l *clientChannel, packet []byte) {
 	host, err := g.cfg.Find(ctx, l.desktop)
 	g.mu.Lock()
 	moved := err == nil && l.unanswered >= lookAfterPackets && host != l.host
-	if l.looking = false; moved {
-		l.host = host
+	if l.looking, l.looked = false, time.Now(); moved {
+		l.host, l.lookWait = host, 0
+	} else {
+		l.lookWait = min(max(2*l.lookWait, lookAfter/2), lookAtLeastEvery)
 	}
 	g.mu.Unlock()
 	if moved {
@@ -120,7 +128,7 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	l := g.channels[m.channel]
 	current := l != nil && l.stage == open && l.desktop == m.desktop && m.epoch >= l.epoch
 	if current {
-		l.host, l.epoch, l.unanswered = from, m.epoch, 0
+		l.host, l.epoch, l.unanswered, l.lookWait = from, m.epoch, 0, 0
 	}
 	g.mu.Unlock()
 	if current {

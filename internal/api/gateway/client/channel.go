@@ -21,6 +21,11 @@ const (
 	silentFor     = 400 * time.Millisecond
 	silentPackets = 4
 
+	// One that replaces a gateway which fell silent within settleIn is given twice as long, until it has lasted that long itself.
+	// When all are slow, their site is short of cores, and handshakes would only add to that.
+	settleIn      = 5 * time.Second
+	longestSilent = 3200 * time.Millisecond
+
 	// A gateway that only says so may itself be cut off, and is replaced after this long.
 	// The wait doubles for each that does no better, since then the desktop is most likely down.
 	leastPatience = time.Second
@@ -49,6 +54,9 @@ type gatewayChannel struct {
 	asking     clock.Time   // when the first of those was sent
 	pending    clock.Time   // since when the gateway has only said that it waits for the desktop, or zero
 	patience   time.Duration
+	made       clock.Time
+	silence    time.Duration // in place of silentFor, while the channel is new
+	next       time.Duration // that of the channel which is being made to replace it
 }
 
 func (l *gatewayChannel) carry(now clock.Time, packet []byte) {
@@ -61,7 +69,23 @@ func (l *gatewayChannel) carry(now clock.Time, packet []byte) {
 }
 
 func (l *gatewayChannel) failed(now clock.Time) bool {
-	return l.broken || l.unanswered >= silentPackets && now.Sub(l.asking) > silentFor+2*l.roundTrip || l.stranded(now)
+	return l.broken || l.silent(now) || l.stranded(now)
+}
+
+func (l *gatewayChannel) silent(now clock.Time) bool {
+	limit := silentFor
+	if l.asking.Sub(l.made) < settleIn {
+		limit = max(limit, l.silence)
+	}
+	return l.unanswered >= silentPackets && now.Sub(l.asking) > limit+2*l.roundTrip
+}
+
+// nextSilence returns the silence that is allowed to a channel which replaces this one for having failed now.
+func (l *gatewayChannel) nextSilence(now clock.Time) time.Duration {
+	if !l.silent(now) || l.asking.Sub(l.made) >= settleIn {
+		return silentFor
+	}
+	return min(2*max(l.silence, silentFor), longestSilent)
 }
 
 func (l *gatewayChannel) stranded(now clock.Time) bool {

@@ -100,7 +100,7 @@ func (c *Client) review(now clock.Time) {
 			return // it has joined since the gateways were listed
 		}
 	}
-	c.mending = true
+	c.mending, old.next = true, old.nextSilence(now)
 	c.workers.Go(func() {
 		if err := c.reconnect(c.life, gateways, old); errors.Is(err, ErrRevoked) {
 			c.do(func() { c.stop(err) })
@@ -123,6 +123,9 @@ func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, repla
 		}
 		if replaces != nil && replaces.stranded(clock.Now()) {
 			l.patience = min(2*replaces.patience, mostPatience)
+		}
+		if l.made = clock.Now(); replaces != nil {
+			l.silence = replaces.next
 		}
 		if c.channel != nil {
 			c.channel.socket.Close()
