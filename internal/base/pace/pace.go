@@ -24,7 +24,7 @@ const (
 	cutEvery = 200 * time.Millisecond
 
 	doublesIn   = time.Second
-	longestRest = time.Second
+	longestRest = 4 * time.Second
 
 	// A signal's usual wait is the shortest of the last one or two periods of this length.
 	usualOver = 10 * time.Second
@@ -55,12 +55,18 @@ func Begin() Piece { return process.begin() }
 
 // End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
 func (p Piece) End() {
-	time.Sleep(p.pacer.rest(time.Since(p.began), 0))
-	p.pacer.count(-1)
+	defer p.pacer.count(-1)
+	for ended := time.Now(); ; {
+		left := p.pacer.rest(ended.Sub(p.began), 0) - time.Since(ended)
+		if left <= 0 {
+			return
+		}
+		time.Sleep(min(left, cutEvery)) // by when the share may have grown, or others have finished
+	}
 }
 
 // RestAfter returns the rest that is due for a piece of bulk work, to a caller that cannot use Begin because it must not block.
-func RestAfter(took time.Duration) time.Duration { return process.rest(took, 1) }
+func RestAfter(took time.Duration) time.Duration { return min(process.rest(took, 1), doublesIn) }
 
 type pacer struct {
 	mu      sync.Mutex
