@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 )
 
 const (
+	// callWork is about what a call costs the node that takes it.
+	callWork = 500 * time.Microsecond
+
 	// A node that has lost its lease turns away this many calls a second at once, so that their clients try another.
 	promptRefusals = 50
 
@@ -20,16 +25,20 @@ const (
 	slowestLook  = 10 * time.Second
 )
 
-// A crowd bounds what a node spends on clients that are only waiting, however many they are.
+// A crowd bounds what a node spends on its clients, however many they are.
 type crowd struct {
+	calls    *pace.Gate
 	refusals *rate.Limiter
 	watches  atomic.Int64
 }
 
-func newCrowd() *crowd { return &crowd{refusals: rate.NewLimiter(promptRefusals, promptRefusals)} }
+func newCrowd() *crowd {
+	return &crowd{calls: pace.NewGate(callWork), refusals: rate.NewLimiter(promptRefusals, promptRefusals)}
+}
 
-// admit returns the error of fit, which says why the node can serve no call.
+// admit waits for a call's turn, and returns the error of fit, which says why the node can serve no call.
 func (c *crowd) admit(ctx context.Context, fit func() error) error {
+	c.calls.Wait(ctx)
 	if err := fit(); err == nil || c.refusals.Allow() || pause(ctx, holdFor, nil) != nil {
 		return err
 	}

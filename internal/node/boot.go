@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
@@ -24,22 +22,12 @@ func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Cont
 	var err error
 	n.site.Go(func() {
 		if !d.Outage.Rebooted { // or its user is waiting already
-			n.awaitBootTurn(ctx)
+			waiting, cancel := context.WithTimeout(ctx, bootWithin)
+			n.boots.Wait(waiting)
+			cancel()
 		}
 		if _, err = n.depot.Readable(ctx, d.Spec.Layers); err == nil {
 			m, err = n.machines.Create(ctx, d.Name, d.Spec)
 		}
 	}, func() { done(m, err) })
-}
-
-// awaitBootTurn spaces boots out while the desktops that run here have to wait for the disk or for cores.
-func (n *node) awaitBootTurn(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, bootWithin)
-	defer cancel()
-	select {
-	case n.booting <- struct{}{}:
-		_ = clock.Sleep(ctx, pace.RestAfter(bootWork)) // the boot goes ahead either way
-		<-n.booting
-	case <-ctx.Done():
-	}
 }

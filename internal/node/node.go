@@ -60,7 +60,7 @@ type node struct {
 	fail     context.CancelCauseFunc
 	started  time.Time
 	disk     *metrics.Disk
-	booting  chan struct{} // held by the boot whose turn is next
+	boots    *pace.Gate
 	reserve  *reserve.Reserve
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
@@ -77,7 +77,7 @@ type node struct {
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
 // The hook may be nil.
 func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
-	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), booting: make(chan struct{}, 1), disk: metrics.NewDisk(vfs.OS)}
+	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewGate(bootWork), disk: metrics.NewDisk(vfs.OS)}
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (p Piece) End() {
 }
 
 // RestAfter returns the rest that is due for a piece of bulk work, to a caller that cannot use Begin because it must not block.
-func RestAfter(took time.Duration) time.Duration { return min(process.rest(took, 1), doublesIn) }
+func RestAfter(took time.Duration) time.Duration { return process.restAfter(took) }
 
 type pacer struct {
 	mu      sync.Mutex
@@ -92,6 +92,9 @@ func (p *pacer) rest(took time.Duration, uncounted int) time.Duration {
 	rests := max(float64(p.workers+uncounted)/p.shareNow()-1, 0)
 	return min(time.Duration(rests*float64(took)), longestRest)
 }
+
+// restAfter is for a rest that is not looked at again, and so must end before the share has changed much.
+func (p *pacer) restAfter(took time.Duration) time.Duration { return min(p.rest(took, 1), doublesIn) }
 
 func (p *pacer) shareNow() float64 {
 	if p.cut.IsZero() {

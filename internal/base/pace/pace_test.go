@@ -87,3 +87,25 @@ func TestASmallPieceRestsLittleBesideLargeOnes(t *testing.T) {
 		large.End()
 	})
 }
+
+func TestAGateSpacesStartsOnlyWhileDesktopsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 10
+		g := &Gate{new(pacer), piece, make(chan struct{}, 1)}
+		pass := func() time.Duration {
+			var all sync.WaitGroup
+			began := time.Now()
+			for range crowd {
+				all.Go(func() { g.Wait(t.Context()) })
+			}
+			all.Wait()
+			return time.Since(began)
+		}
+		require.Zero(t, pass())
+		for range 4 {
+			time.Sleep(cutEvery)
+			g.pacer.slowDown()
+		}
+		require.Greater(t, pass(), 2*crowd*piece)
+	})
+}
