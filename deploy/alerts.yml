@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Desktops at {{ $labels.site }} stopped for over 500 ms ({{ $labels.cause }}). Run 'driftdesk events --action desktop'."
+      - alert: DriftdeskMovesLate
+        expr: min by (site) (driftdesk_site_on_time_ratio and driftdesk_site_recent_moves >= 20) < 0.97
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of moves at {{ $labels.site }} are on time. Run 'driftdesk rush report --site {{ $labels.site }} --since 2h'."
       - alert: DriftdeskMovesFail
         expr: sum by (site) (increase(driftdesk_moves_total{outcome=~"failed|refused"}[30m])) > 5
         labels: {severity: warning}

@@ -27,3 +27,16 @@ tests:
           - exp_labels: {site: a, severity: warning}
             exp_annotations:
               summary: "A move from a has waited for half an hour. Run 'driftdesk status'."
+  - name: a low share on time matters once it is of enough moves
+    interval: 1m
+    input_series:
+      - {series: 'driftdesk_site_on_time_ratio{site="a",node="a/1"}', values: 0.9x30}
+      - {series: 'driftdesk_site_recent_moves{site="a",node="a/1"}', values: 10x14 50x15}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: DriftdeskMovesLate}
+      - eval_time: 28m
+        alertname: DriftdeskMovesLate
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations:
+              summary: "Only 90% of moves at a are on time. Run 'driftdesk rush report --site a --since 2h'."

@@ -96,12 +96,13 @@ func describeStall(s ledger.Stall) *apiv1.Stall {
 
 // describeMove ignores the progress unless it is of this move, and the move is pending.
 func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
-	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser}
+	out := &apiv1.Move{Id: m.ID, Desktop: v.Name, From: string(m.From), To: string(m.To), ToNode: string(m.ToNode), Requested: timestamppb.New(m.Requested), ByUser: m.ByUser, User: v.User}
 	if s, ok := v.RebootDuring(m); ok {
 		out.Reboot = describeStall(s)
 	}
 	if r := m.Report; m.Outcome != ledger.Pending {
 		out.State, out.Reason, out.Ended = outcomes[m.Outcome], m.Reason, timestamppb.New(m.Ended)
+		v.describeTime(out, m, r.Time)
 		out.Round, out.Attempts, out.BytesSent = uint32(r.Rounds), uint32(r.Pauses), uint64(r.BytesSent)
 		out.Source, out.Destination = describeChecksums(r.Source), describeChecksums(r.Destination)
 		out.SourceReplicas, out.DestinationReplicas = texts(r.FromReplicas), texts(r.ToReplicas)
@@ -114,6 +115,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	if p.MoveID != m.ID {
 		p = send.Progress{}
 	}
+	v.describeTime(out, m, p.Report().Time)
 	out.State, out.Reason = stages[p.Stage], p.Reason
 	out.Round, out.Attempts, out.BytesSent, out.BytesLeft = uint32(p.Round), uint32(p.Pauses), uint64(p.BytesSent), uint64(p.BytesLeft)
 	out.DirtyBytesPerSecond, out.LinkBytesPerSecond = uint64(p.DirtyRate), uint64(p.LinkRate)

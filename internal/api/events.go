@@ -18,10 +18,16 @@ import (
 
 const defaultEvents, maxEvents = 50, 10_000
 
+// desktopNouns begin the actions whose subject is a desktop.
+var desktopNouns = []string{"desktop", "move", "commute", "standby", "disk"}
+
 func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*apiv1.ListEventsResponse, error) {
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
+	}
+	if len(q.GetQuery()) > maxQuery {
+		return nil, invalid("a search has at most %d bytes", maxQuery)
 	}
 	if q.GetLimit() == 0 {
 		q.Limit = defaultEvents
@@ -84,8 +90,9 @@ func (s *server) eventsHere(q *apiv1.ListEventsRequest, role pki.Role) *apiv1.Li
 	if !current {
 		answer.StaleSites = []string{string(s.self.Site())}
 	}
+	words := strings.Fields(strings.ToLower(q.GetQuery()))
 	for e := range history.Backward {
-		if !matches(q, e) || strings.HasPrefix(e.Action, "operator.") && !role.Allows(pki.Admin) {
+		if !matches(q, e) || !mentions(s.self.Site(), e, words) || strings.HasPrefix(e.Action, "operator.") && !role.Allows(pki.Admin) {
 			continue
 		}
 		if answer.More = len(answer.Events) == int(q.GetLimit()); answer.GetMore() {
@@ -99,17 +106,25 @@ func (s *server) eventsHere(q *apiv1.ListEventsRequest, role pki.Role) *apiv1.Li
 
 func matches(q *apiv1.ListEventsRequest, e ledger.Event) bool {
 	noun, _, _ := strings.Cut(e.Action, ".")
-	return slices.Contains([]string{"", e.Subject}, q.GetSubject()) &&
-		slices.Contains([]string{"", e.By.Name}, q.GetBy()) &&
-		slices.Contains([]string{"", noun, e.Action}, q.GetAction()) &&
-		(q.GetSince() == nil || !e.Time.Before(q.GetSince().AsTime())) &&
-		(q.GetUntil() == nil || e.Time.Before(q.GetUntil().AsTime()))
+	return admits(q.GetSubject(), e.Subject) && admits(q.GetBy(), e.By.Name) &&
+		(admits(q.GetAction(), noun) || admits(q.GetAction(), e.Action)) && between(q.GetSince(), q.GetUntil(), e.Time)
+}
+
+// mentions reports whether each of the words, which are in lower case, is in the event's text.
+func mentions(site cluster.Site, e ledger.Event, words []string) bool {
+	if len(words) == 0 {
+		return true
+	}
+	text := strings.ToLower(strings.Join([]string{string(site), e.By.Name, e.Action, e.Subject, e.User, e.Detail}, " "))
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
 func describeEvent(site cluster.Site, e ledger.Event) *apiv1.Event {
+	noun, _, _ := strings.Cut(e.Action, ".")
 	out := &apiv1.Event{
 		Site: string(site), Seq: e.Seq, Time: timestamppb.New(e.Time), By: e.By.Name, ByUser: e.By.User,
 		Action: e.Action, Subject: e.Subject, Detail: e.Detail, MoveId: e.Move, BytesSent: uint64(e.Bytes),
+		OfDesktop: slices.Contains(desktopNouns, noun),
 	}
 	if e.Length > 0 {
 		out.Length = durationpb.New(e.Length)

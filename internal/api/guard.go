@@ -59,6 +59,8 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceObserveSiteProcedure:      {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceWatchSitesProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceSearchDesktopsProcedure:   {role: pki.Viewer, anytime: true},
+	apiv1.DriftdeskServiceListMovesProcedure:        {role: pki.Viewer, anytime: true},
+	apiv1.DriftdeskServiceReportRushProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceListStandbysProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceGetImageSkewProcedure:     {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceListLayersProcedure:       {role: pki.Viewer},

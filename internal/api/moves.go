@@ -130,6 +130,9 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 			progress = p
 		}
 		described := v.describeMove(m, progress)
+		if m.Outcome == ledger.Pending { // or each look would be news
+			described.Took, described.TimeSpent = nil, nil
+		}
 		queued = described.GetState() == apiv1.MoveState_MOVE_STATE_WAITING
 		return m.Outcome != ledger.Pending, tell(described)
 	})

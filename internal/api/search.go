@@ -99,6 +99,7 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 	for _, d := range state.Desktops {
 		switch {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
+		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
 			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && state.Degraded(d)})
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)):
@@ -144,6 +145,8 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 		return resident && r.Pending() != nil
 	case apiv1.DesktopFilter_DESKTOP_FILTER_STOPPED:
 		return resident && r.Stopped
+	case apiv1.DesktopFilter_DESKTOP_FILTER_REBOOTED:
+		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
 		return !resident || r.degraded || r.Recovering() || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)

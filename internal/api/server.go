@@ -52,6 +52,9 @@ type Config struct {
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration
 
+	// DueWithin is how soon after its request a move must arrive to be on time.
+	DueWithin time.Duration
+
 	// Monitor serves the node's metrics and health.
 	Monitor http.Handler
 

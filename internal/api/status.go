@@ -31,7 +31,10 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, error) {
 	if site == s.self.Site() {
 		status := &apiv1.Site{Name: string(site)}
-		s.survey(ctx, status)
+		if s.survey(ctx, status); status.GetLeader() != "" {
+			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
+			status.Out, status.In = seen.GetOut(), seen.GetIn()
+		}
 		return status, nil
 	}
 	leaderless := make(chan *apiv1.Site, len(s.Roster.Nodes(site)))

@@ -17,6 +17,9 @@ import (
 // stuckAfter outlasts the settling of an attempt, and the reading of a failover's replicas.
 const stuckAfter = 3 * time.Second
 
+// rebootsWithin is for how long a site counts a desktop as rebooted.
+const rebootsWithin = 24 * time.Hour
+
 // survey fills in this site's status.
 func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	silent := s.probeSilence(ctx)
@@ -76,6 +79,12 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if d.Pending() != nil {
 			status.Moves++
 		}
+		if rebootedLately(d) {
+			status.RebootedDesktops++
+		}
+		if outOfReach(state, d) {
+			status.UnreachableDesktops++
+		}
 		if d.Rotten() {
 			advice := fmt.Sprintf("to give that block up, run 'driftdesk site recover %s'", state.Site)
 			if away := silentAmong(state, d.Replicas); len(away) > 0 {
@@ -97,8 +106,17 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	status.Alarms = append(status.Alarms, troubles.sentences()...)
 }
 
+func rebootedLately(d *ledger.Desktop) bool {
+	return d.InUse() && slices.ContainsFunc(d.Stalls, func(s ledger.Stall) bool { return s.Rebooted && time.Since(s.Ended) < rebootsWithin })
+}
+
+func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
+	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
+}
+
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
 func surveyOrders(state *ledger.State, status *apiv1.Site) {
+	status.CopyAheadOff = state.Uplink.NoCopyAhead
 	if err := state.Pause.Err(state.Site); err != nil {
 		status.MovesPaused, status.Alarms = true, append(status.Alarms, fmt.Sprintf("%v; to go on, run 'driftdesk moves resume'", err))
 	}

@@ -18,11 +18,12 @@ const verdictWithin = time.Second
 type view struct {
 	*ledger.Desktop
 	hostLive bool
-	hosting  site.Hosting // empty unless this node owns the desktop
+	hosting  site.Hosting  // empty unless this node owns the desktop
+	due      time.Duration // see Config.DueWithin
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), s.Site.Agent.Hosting(d.Name)}
+	return view{d, state.Live(d.Host), s.Site.Agent.Hosting(d.Name), s.DueWithin}
 }
 
 // view describes a desktop that this node answers for, and that has not been deleted.

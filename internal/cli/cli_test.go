@@ -83,9 +83,9 @@ func TestStatusShowsWhatItCanOfAPartlyReachableCluster(t *testing.T) {
 		{Name: "harbor", Desktops: 2, Alarms: []string{"n2 is down"}, Nodes: []*apiv1.Node{{Name: "harbor/n1", Up: true, MemoryBytes: 1 << 30, Release: "v1.2.0"}}},
 		{Name: "airport", Error: "timed out"},
 	}}, &fakeNode{})
-	require.Equal(t, outcome{exitUnreachable, `SITE     LEADER       DESKTOPS  DEGRADED  MOVES
-harbor   (no quorum)  2         0         0
-airport  (no answer)  -         -         -
+	require.Equal(t, outcome{exitUnreachable, `SITE     LEADER       DESKTOPS  DEGRADED  MOVES  LINK IN  LINK OUT  COPY AHEAD
+harbor   (no quorum)  2         0         0      -        -         on
+airport  (no answer)  -         -         -      -        -         -
 
 NODE       STATE  VOTER  DESKTOPS  MEMORY          RELEASE
 harbor/n1  up     no     0         0 B of 1.0 GiB  v1.2.0

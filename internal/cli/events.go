@@ -33,9 +33,9 @@ Each site keeps its own. If one cannot be reached or has no quorum, the rest is 
 	flags.StringVar(&q.Subject, "subject", "", "only those about this `DESKTOP`, node, site, image, user or operator")
 	flags.StringVar(&q.By, "by", "", "only what this operator or `USER` asked for")
 	flags.StringVar(&q.Action, "action", "", "only this `ACTION`, such as move.arrived, or its first word")
+	flags.StringVar(&q.Query, "search", "", "only those that have each of these `WORDS` somewhere, in any case")
 	flags.Uint32Var(&q.Limit, "limit", 50, "show the latest `N`, up to 10000")
-	flags.Func("since", "only from this `TIME` on: an age such as 2h, a date, or RFC 3339", moment(&q.Since))
-	flags.Func("until", "only before this `TIME`", moment(&q.Until))
+	spanFlags(cmd, &q.Since, &q.Until)
 	site, output := siteFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
 		q.Site = *site
@@ -55,6 +55,12 @@ Each site keeps its own. If one cannot be reached or has no quorum, the rest is 
 	})
 }
 
+// spanFlags adds --since and --until to cmd.
+func spanFlags(cmd *cobra.Command, since, until **timestamppb.Timestamp) {
+	cmd.Flags().Func("since", "only from this `TIME` on: an age such as 2h, a time today such as 07:30, a date, or RFC 3339", moment(since))
+	cmd.Flags().Func("until", "only before this `TIME`", moment(until))
+}
+
 // moment returns a flag's parser for a time. One that names no zone is local.
 func moment(into **timestamppb.Timestamp) func(string) error {
 	return func(text string) error {
@@ -62,13 +68,16 @@ func moment(into **timestamppb.Timestamp) func(string) error {
 			*into = timestamppb.New(time.Now().Add(-time.Duration(age)))
 			return nil
 		}
-		for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
+		if !strings.Contains(text, "-") {
+			text = time.Now().Format(time.DateOnly) + " " + text
+		}
+		for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
 			if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {
 				*into = timestamppb.New(t)
 				return nil
 			}
 		}
-		return errors.New("give an age such as 90m or 2d, or a time such as 2027-01-31 or 2027-01-31T08:00:00Z")
+		return errors.New("give an age such as 90m or 2d, or a time such as 07:30, 2027-01-31 or 2027-01-31T08:00:00Z")
 	}
 }
 

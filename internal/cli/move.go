@@ -27,7 +27,7 @@ where it was.`,
   driftdesk move alice downtown/n2 --id monday-commute --detach`,
 		Args: takes("NAME", "SITE or NODE"),
 	}
-	cmd.AddCommand(newMoveWatchCommand(), newMoveCancelCommand())
+	cmd.AddCommand(newMoveListCommand(), newMoveWatchCommand(), newMoveCancelCommand())
 	id := cmd.Flags().String("id", "", "the move's `ID`; asking again with the same one starts nothing new (default random)")
 	detach := cmd.Flags().Bool("detach", false, "return once the request is durable")
 	dryRun := cmd.Flags().Bool("dry-run", false, "only forecast the bytes, the time and the freeze, or the refusal")

@@ -64,6 +64,7 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 		newOperatorCommand(),
 		newPrepareCommand(),
 		newRosterCommand(),
+		newRushCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
 		newTokenCommand(),

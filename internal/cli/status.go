@@ -15,7 +15,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show sites, their nodes and their alarms",
+		Short: "Show sites, their links, their nodes and their alarms",
 		Example: `  driftdesk status
   driftdesk status --site downtown --json`,
 		Args: takes(),
@@ -37,18 +37,19 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printSites(w io.Writer, sites []*apiv1.Site) {
-	siteRows := [][]string{{"SITE", "LEADER", "DESKTOPS", "DEGRADED", "MOVES"}}
+	siteRows := [][]string{{"SITE", "LEADER", "DESKTOPS", "DEGRADED", "MOVES", "LINK IN", "LINK OUT", "COPY AHEAD"}}
 	nodeRows := [][]string{{"NODE", "STATE", "VOTER", "DESKTOPS", "MEMORY", "RELEASE"}}
 	var alarms []string
 	for _, s := range sites {
 		if s.GetError() != "" {
-			siteRows = append(siteRows, []string{s.GetName(), "(no answer)", "", "", ""})
+			siteRows = append(siteRows, []string{s.GetName(), "(no answer)", "", "", "", "", "", ""})
 			alarms = append(alarms, s.GetName()+": "+s.GetError())
 			continue
 		}
 		siteRows = append(siteRows, []string{
 			s.GetName(), cmp.Or(s.GetLeader(), "(no quorum)"),
 			fmt.Sprint(s.GetDesktops()), fmt.Sprint(s.GetDegradedDesktops()), fmt.Sprint(s.GetMoves()),
+			linkLoad(s.GetIn()), linkLoad(s.GetOut()), either(s.GetCopyAheadOff(), "off", "on"),
 		})
 		for _, n := range s.GetNodes() {
 			nodeRows = append(nodeRows, []string{
@@ -68,6 +69,13 @@ func printSites(w io.Writer, sites []*apiv1.Site) {
 	for _, alarm := range alarms {
 		show.Line(w, "ALARM %s", alarm)
 	}
+}
+
+func linkLoad(l *apiv1.LinkLoad) string {
+	if l == nil {
+		return ""
+	}
+	return show.Mbit(l.GetMoves()+l.GetCopyingAhead()+l.GetUsers()) + " of " + show.Rate(l.GetCapacity())
 }
 
 func either(b bool, yes, no string) string {

@@ -20,7 +20,7 @@ const answerWithin = 5 * time.Second
 func (n *node) monitor() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+api.MetricsPath, metrics.Handler(metrics.Node{
-		Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk,
+		Started: n.started, Identity: n.identity, DataDir: n.cfg.DataDir, Disk: n.disk, DueWithin: n.cfg.DueWithin(),
 		Site: n.site, Link: n.mail.link, Shelf: n.shelf, Gateway: n.mail.gateway,
 	}))
 	mux.Handle("GET "+api.LivePath, n.probe(func() error { return nil }))

@@ -168,6 +168,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
+	g.Go(func() error { return n.recordTraffic(ctx) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })
 	g.Go(func() error { return n.stock.Run(ctx) })
@@ -190,7 +191,7 @@ func (n *node) run(ctx context.Context) error {
 		return api.Serve(ctx, clients, api.Config{
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, DryRun: n.mover.DryRun, AttachDisk: disks.Attach, Uplink: n.mail.link.Policy,
-			Monitor: monitor, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
+			Monitor: monitor, DueWithin: n.cfg.DueWithin(), KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, Load: n.mail.link.Load,
 		})
 	})

@@ -46,6 +46,12 @@ const (
 	// DriftdeskServiceSearchDesktopsProcedure is the fully-qualified name of the DriftdeskService's
 	// SearchDesktops RPC.
 	DriftdeskServiceSearchDesktopsProcedure = "/driftdesk.v1.DriftdeskService/SearchDesktops"
+	// DriftdeskServiceListMovesProcedure is the fully-qualified name of the DriftdeskService's
+	// ListMoves RPC.
+	DriftdeskServiceListMovesProcedure = "/driftdesk.v1.DriftdeskService/ListMoves"
+	// DriftdeskServiceReportRushProcedure is the fully-qualified name of the DriftdeskService's
+	// ReportRush RPC.
+	DriftdeskServiceReportRushProcedure = "/driftdesk.v1.DriftdeskService/ReportRush"
 	// DriftdeskServiceListStandbysProcedure is the fully-qualified name of the DriftdeskService's
 	// ListStandbys RPC.
 	DriftdeskServiceListStandbysProcedure = "/driftdesk.v1.DriftdeskService/ListStandbys"
@@ -219,6 +225,10 @@ type DriftdeskServiceClient interface {
 	WatchSites(context.Context, *WatchSitesRequest) (*connect.ServerStreamForClient[WatchSitesResponse], error)
 	// Returns one page of the desktops that match, in order of name.
 	SearchDesktops(context.Context, *SearchDesktopsRequest) (*SearchDesktopsResponse, error)
+	// Lists moves that match, of all that sites' histories still hold and all in flight.
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
+	// Sums up the moves that were requested in a span of time, and what each uplink carried in it.
+	ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error)
 	// Says which other sites hold a copy of a desktop, and how far behind each is.
 	ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error)
 	// Says which nodes lack which layers, of every image that a site names or a desktop uses.
@@ -365,6 +375,18 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceSearchDesktopsProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("SearchDesktops")),
+			connect.WithClientOptions(opts...),
+		),
+		listMoves: connect.NewClient[ListMovesRequest, ListMovesResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListMovesProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListMoves")),
+			connect.WithClientOptions(opts...),
+		),
+		reportRush: connect.NewClient[ReportRushRequest, ReportRushResponse](
+			httpClient,
+			baseURL+DriftdeskServiceReportRushProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ReportRush")),
 			connect.WithClientOptions(opts...),
 		),
 		listStandbys: connect.NewClient[ListStandbysRequest, ListStandbysResponse](
@@ -695,6 +717,8 @@ type driftdeskServiceClient struct {
 	observeSite       *connect.Client[ObserveSiteRequest, ObserveSiteResponse]
 	watchSites        *connect.Client[WatchSitesRequest, WatchSitesResponse]
 	searchDesktops    *connect.Client[SearchDesktopsRequest, SearchDesktopsResponse]
+	listMoves         *connect.Client[ListMovesRequest, ListMovesResponse]
+	reportRush        *connect.Client[ReportRushRequest, ReportRushResponse]
 	listStandbys      *connect.Client[ListStandbysRequest, ListStandbysResponse]
 	getImageSkew      *connect.Client[GetImageSkewRequest, GetImageSkewResponse]
 	listLayers        *connect.Client[ListLayersRequest, ListLayersResponse]
@@ -785,6 +809,24 @@ func (c *driftdeskServiceClient) WatchSites(ctx context.Context, req *WatchSites
 // SearchDesktops calls driftdesk.v1.DriftdeskService.SearchDesktops.
 func (c *driftdeskServiceClient) SearchDesktops(ctx context.Context, req *SearchDesktopsRequest) (*SearchDesktopsResponse, error) {
 	response, err := c.searchDesktops.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMoves calls driftdesk.v1.DriftdeskService.ListMoves.
+func (c *driftdeskServiceClient) ListMoves(ctx context.Context, req *ListMovesRequest) (*ListMovesResponse, error) {
+	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReportRush calls driftdesk.v1.DriftdeskService.ReportRush.
+func (c *driftdeskServiceClient) ReportRush(ctx context.Context, req *ReportRushRequest) (*ReportRushResponse, error) {
+	response, err := c.reportRush.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1264,6 +1306,10 @@ type DriftdeskServiceHandler interface {
 	WatchSites(context.Context, *WatchSitesRequest, *connect.ServerStream[WatchSitesResponse]) error
 	// Returns one page of the desktops that match, in order of name.
 	SearchDesktops(context.Context, *SearchDesktopsRequest) (*SearchDesktopsResponse, error)
+	// Lists moves that match, of all that sites' histories still hold and all in flight.
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
+	// Sums up the moves that were requested in a span of time, and what each uplink carried in it.
+	ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error)
 	// Says which other sites hold a copy of a desktop, and how far behind each is.
 	ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error)
 	// Says which nodes lack which layers, of every image that a site names or a desktop uses.
@@ -1406,6 +1452,18 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceSearchDesktopsProcedure,
 		svc.SearchDesktops,
 		connect.WithSchema(driftdeskServiceMethods.ByName("SearchDesktops")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceListMovesHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListMovesProcedure,
+		svc.ListMoves,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceReportRushHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceReportRushProcedure,
+		svc.ReportRush,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ReportRush")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceListStandbysHandler := connect.NewUnaryHandlerSimple(
@@ -1738,6 +1796,10 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceWatchSitesHandler.ServeHTTP(w, r)
 		case DriftdeskServiceSearchDesktopsProcedure:
 			driftdeskServiceSearchDesktopsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListMovesProcedure:
+			driftdeskServiceListMovesHandler.ServeHTTP(w, r)
+		case DriftdeskServiceReportRushProcedure:
+			driftdeskServiceReportRushHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListStandbysProcedure:
 			driftdeskServiceListStandbysHandler.ServeHTTP(w, r)
 		case DriftdeskServiceGetImageSkewProcedure:
@@ -1871,6 +1933,14 @@ func (UnimplementedDriftdeskServiceHandler) WatchSites(context.Context, *WatchSi
 
 func (UnimplementedDriftdeskServiceHandler) SearchDesktops(context.Context, *SearchDesktopsRequest) (*SearchDesktopsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SearchDesktops is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListMoves is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ReportRush is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error) {

@@ -58,13 +58,27 @@ func Section(w io.Writer, rows [][]string) {
 // Bytes returns a size such as "1.5 MiB".
 func Bytes(n uint64) string { return humanize.IBytes(n) }
 
-// Duration returns "" for nil, milliseconds up to a second, and above that tenths of a second.
+// Mbit returns bytes a second as a number of Mbit/s, with a decimal if it is small.
+func Mbit(bytesPerSecond uint64) string {
+	mbit := float64(bytesPerSecond) * 8 / 1e6
+	if mbit < 10 {
+		return fmt.Sprintf("%.1f", mbit)
+	}
+	return fmt.Sprintf("%.0f", mbit)
+}
+
+// Rate is Mbit with its unit.
+func Rate(bytesPerSecond uint64) string { return Mbit(bytesPerSecond) + " Mbit/s" }
+
+// Duration returns "" for nil, milliseconds up to a second, tenths of a second up to ten minutes, and above that seconds.
 func Duration(d *durationpb.Duration) string {
 	switch length := d.AsDuration(); {
 	case d == nil:
 		return ""
 	case length < time.Second:
 		return fmt.Sprintf("%d ms", length.Round(time.Millisecond).Milliseconds())
+	case length >= 10*time.Minute:
+		return length.Round(time.Second).String()
 	default:
 		return length.Round(100 * time.Millisecond).String()
 	}

@@ -111,7 +111,11 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 	took := durationpb.New(m.GetEnded().AsTime().Sub(m.GetRequested().AsTime()))
 	show.Line(w, "%s moved from %s to %s in %s", m.GetDesktop(), m.GetFrom(), Destination(m), show.Duration(took))
 	source, destination := m.GetSource(), m.GetDestination()
-	show.Table(w, [][]string{
+	var rows [][]string
+	if spent := TimeSpent(m.GetTimeSpent()); spent != "" {
+		rows = [][]string{{"time", spent}}
+	}
+	show.Table(w, append(rows, [][]string{
 		{"freeze", show.Duration(m.GetFreeze())},
 		{"sent", show.Bytes(m.GetBytesSent())},
 		{"rounds", fmt.Sprint(m.GetRound())},
@@ -120,7 +124,7 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 		{"disk at source", source.GetDisk()},
 		{"disk at destination", destination.GetDisk()},
 		{"checksums", verdict(source, destination)},
-	})
+	}...))
 	if reboot := Reboot(m); reboot != "" {
 		show.Line(w, "WARNING: %s", reboot)
 	}
@@ -132,6 +136,25 @@ func Reboot(m *apiv1.Move) string {
 		return ""
 	}
 	return "the desktop rebooted during the move, and lost its memory: " + m.GetReboot().GetCause()
+}
+
+// TimeSpent says where time went, and leaves out the parts that are too small to matter. It is empty for nil.
+func TimeSpent(t *apiv1.TimeSpent) string {
+	var parts []string
+	whole := t.GetQueued().AsDuration() + t.GetSending().AsDuration() + t.GetHeld().AsDuration()
+	add := func(d *durationpb.Duration, doing, link, cause string) {
+		if d.AsDuration() <= whole/100 {
+			return
+		}
+		if cause != "" {
+			doing += link + cause
+		}
+		parts = append(parts, show.Duration(d)+" "+doing)
+	}
+	add(t.GetQueued(), "queued", " for the link of ", t.GetQueuedAt())
+	add(t.GetSending(), "sending", "", "")
+	add(t.GetHeld(), "held", ": ", t.GetHeldBy())
+	return strings.Join(parts, ", ")
 }
 
 func verdict(source, destination *apiv1.Checksums) string {

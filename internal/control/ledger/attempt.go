@@ -66,6 +66,9 @@ func (c Accept) apply(t *txn) error {
 		if a.Index = t.Index; t.Version < revisionsSince { // some of the site's nodes would drop them
 			a.History.Marks = nil
 		}
+		for i, m := range a.History.Moves {
+			a.History.Moves[i].Report = t.kept(m.Report)
+		}
 		d.Highest, d.Attempt = a.Epoch, &a
 		return t.admit(d, a.Replicas)
 	})
@@ -110,7 +113,7 @@ func (c Close) apply(t *txn) error {
 			}
 		}
 		if m := d.Move(""); c.Report != nil && d.Epoch == c.Epoch && m != nil && m.Outcome == Arrived {
-			m.Report = *c.Report
+			m.Report = t.kept(*c.Report)
 		}
 		return nil
 	})

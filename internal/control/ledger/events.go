@@ -48,6 +48,11 @@ type Event struct {
 	Length time.Duration `cbor:"9,keyasint,omitempty"` // of a stall, or of a move from its request
 	Freeze time.Duration `cbor:"10,keyasint,omitempty"`
 	Bytes  int64         `cbor:"11,keyasint,omitempty"`
+
+	// Of a move.
+	User     string    `cbor:"12,keyasint,omitempty"` // the desktop's
+	Drain    int       `cbor:"13,keyasint,omitempty"`
+	Timeline *Timeline `cbor:"14,keyasint,omitempty"` // never changed
 }
 
 // Events is a site's history, each list oldest first. The lists are only ever appended to, so a copy may be read from any goroutine.
@@ -136,6 +141,12 @@ func (t *txn) noteMove(d *Desktop, action string, m *Move, by, remark string) {
 	}
 	if remark != "" {
 		e.Detail += ": " + remark
+	}
+	if t.Version >= timelinesSince {
+		e.User, e.Drain = d.User, m.Drain
+	}
+	if m.Report.Time != (Timeline{}) {
+		e.Timeline = new(m.Report.Time)
 	}
 	t.note(e)
 }

@@ -85,7 +85,8 @@ type Report struct {
 	// Whole is what a plain copy would have sent, and LastDelta what was left at the pause, before encoding.
 	Whole, LastDelta int64 `cbor:",omitempty"`
 
-	Curve Curve `cbor:",omitempty"` // only for the latest keptCurves moves
+	Time  Timeline `cbor:",omitzero"`
+	Curve Curve    `cbor:",omitempty"` // only for the latest keptCurves moves
 
 	// Only the latest move keeps these.
 
@@ -237,7 +238,7 @@ type EndMove struct {
 func (c EndMove) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		if m := d.Pending(); m != nil && m.ID == c.ID {
-			m.Report = c.Report
+			m.Report = t.kept(c.Report)
 			d.end(t.now, c.Outcome, c.Reason)
 		}
 		return nil

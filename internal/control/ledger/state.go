@@ -43,6 +43,7 @@ type State struct {
 	Images    map[string]Image
 	LostSites map[cluster.Site]bool
 	Uplink    Uplink
+	Traffic   []Traffic `cbor:",omitempty"` // oldest first
 	Revoked   Revocations
 	Directory Directory
 	Events    Events `cbor:"-"`

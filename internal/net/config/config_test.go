@@ -44,7 +44,7 @@ func TestLocalClusterLoads(t *testing.T) {
 	require.Equal(t, Node{
 		Name: "a/1", DataDir: dir + "/a-1/data", RunDir: dir + "/a-1/run", Authority: dir + "/a-1/authority", Identity: dir + "/a-1/identity",
 		Listen: "127.0.0.1:7001", APIListen: "127.0.0.1:8001", FailoverAfter: Duration(time.Second), Memory: 3 << 30, UplinkMbit: 100,
-		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", TimeScale: 1, LogLevel: slog.LevelDebug,
+		SharedLayers: []string{dir + "/layers", "/srv/layers"}, Tracker: "auto", QEMU: "qemu-system-x86_64", QEMUAccel: "tcg", OnTime: Duration(15 * time.Minute), TimeScale: 1, LogLevel: slog.LevelDebug,
 		ScrubEvery: Duration(7 * 24 * time.Hour), CollectAfter: Duration(24 * time.Hour),
 		KeepDeleted: Duration(7 * 24 * time.Hour),
 	}, n)
@@ -97,6 +97,7 @@ func TestBadNode(t *testing.T) {
 		`memory = -1`:            `line 2: "-1" is not a size`,
 		`memory = 0`:             "memory must be above zero",
 		`failover_after = 30`:    `line 2: "30" is not a duration`,
+		`on_time = "0s"`:         `on_time must be above zero`,
 		`time_scale = 0`:         `time_scale is 0, and must be from`,
 		`time_scale = nan`:       `time_scale is NaN`,
 		`failover_after = "-1s"`: `line 2: "-1s" is not a duration`,

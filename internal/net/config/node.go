@@ -60,11 +60,15 @@ type Node struct {
 	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
 	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
 	QEMUAccel     string       `toml:"qemu_accel,omitempty"`     // "tcg" for software emulation, or "kvm"
+	OnTime        Duration     `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
 	TimeScale     float64      `toml:"time_scale,omitempty"`     // true seconds that one second stands for in the user's day; never scales round trips, leases or the freeze
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
 	LogFormat     string       `toml:"log_format,omitempty"`     // "json", or else text
 	MetricsListen string       `toml:"metrics_listen,omitempty"` // serves metrics and health in plain HTTP to all who reach it; empty for none
 }
+
+// DueWithin returns on_time as this node's clock measures it.
+func (n Node) DueWithin() time.Duration { return time.Duration(float64(n.OnTime) / n.TimeScale) }
 
 // Defaults returns the settings of a node whose file is empty.
 func Defaults() (Node, error) {
@@ -88,6 +92,7 @@ func Defaults() (Node, error) {
 		Tracker:       "auto",
 		QEMU:          "qemu-system-x86_64",
 		QEMUAccel:     "tcg",
+		OnTime:        Duration(15 * time.Minute),
 		TimeScale:     1,
 	}, nil
 }
@@ -126,6 +131,8 @@ func (n *Node) check() error {
 		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
 	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
 		return errors.New("scrub_every and collect_after must be at least 1m")
+	case n.OnTime <= 0:
+		return errors.New("on_time must be above zero")
 	case !(n.TimeScale >= MinTimeScale && n.TimeScale <= MaxTimeScale):
 		return fmt.Errorf("time_scale is %v, and must be from %v to %v", n.TimeScale, MinTimeScale, MaxTimeScale)
 	case n.Memory == 0:

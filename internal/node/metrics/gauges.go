@@ -39,6 +39,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	var r reading
 	g.Site.Do(func() { g.readLedger(&r) })
 	g.readUplink(&r)
+	g.readPunctuality(&r)
 	count, bytes, quota := g.Shelf.Usage()
 	r.add("build_info", "Always 1. Its label names the daemon's release.", 1, "release", release.Name())
 	r.add("standbys", "Standbys of which this node holds a part.", float64(count))

@@ -26,14 +26,15 @@ const maxScrapes = 4
 
 // A Node is what the metrics are read from.
 type Node struct {
-	Started  time.Time // the counters leave out the events before it
-	Identity *pki.Identity
-	DataDir  string
-	Site     *site.Handle
-	Link     *uplink.Link
-	Shelf    *standby.Shelf
-	Gateway  *gateway.Gateway
-	Disk     *Disk
+	Started   time.Time // the counters leave out the events before it
+	DueWithin time.Duration
+	Identity  *pki.Identity
+	DataDir   string
+	Site      *site.Handle
+	Link      *uplink.Link
+	Shelf     *standby.Shelf
+	Gateway   *gateway.Gateway
+	Disk      *Disk
 }
 
 // Handler answers scrapes, whoever asks.
@@ -42,7 +43,7 @@ func Handler(n Node) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	self := n.Identity.Node()
 	prometheus.WrapRegistererWith(prometheus.Labels{"site": string(self.Site()), "node": string(self)}, registry).
-		MustRegister(gauges{n}, newTally(self, n.Started, n.events), n.Disk.syncs, n.Disk.failures)
+		MustRegister(gauges{n}, newTally(self, n.Started, n.DueWithin, n.events), n.Disk.syncs, n.Disk.failures)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }
 

@@ -21,14 +21,17 @@ var causes = []cause{
 
 const causeReboot = "reboot"
 
+var punctualities = map[ledger.Punctuality]string{ledger.OnTime: "on_time", ledger.Late: "late"}
+
 // A tally counts the site's events as scrapes find them. It counts only those that this daemon
 // proposed, so each is counted on one node, and the metrics agree with 'driftdesk events'.
 type tally struct {
 	self    cluster.Node
 	started time.Time
+	due     time.Duration
 	history func() ledger.Events
 
-	moves              *prometheus.CounterVec
+	moves, counted     *prometheus.CounterVec
 	took, freeze, sent prometheus.Histogram
 	stalls             *prometheus.HistogramVec
 
@@ -36,21 +39,25 @@ type tally struct {
 	seen uint64 // the last event counted
 }
 
-func newTally(self cluster.Node, started time.Time, history func() ledger.Events) *tally {
+func newTally(self cluster.Node, started time.Time, due time.Duration, history func() ledger.Events) *tally {
 	histogram := func(name, help string, buckets ...float64) prometheus.HistogramOpts {
 		return prometheus.HistogramOpts{Namespace: "driftdesk", Name: name, Help: help, Buckets: buckets}
 	}
 	t := &tally{
-		self: self, started: started, history: history,
-		moves:  prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_moves_total", Help: "Moves that have ended."}, []string{"outcome"}),
-		took:   prometheus.NewHistogram(histogram("move_duration_seconds", "Time from a move's request to its arrival.", 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600)),
-		freeze: prometheus.NewHistogram(histogram("move_freeze_seconds", "Freeze of moves that arrived.", .01, .025, .05, .1, .15, .2, .3, .4, .5, 1)),
-		sent:   prometheus.NewHistogram(histogram("move_sent_bytes", "What moves that arrived sent, after encoding.", prometheus.ExponentialBuckets(1<<18, 4, 9)...)),
-		stalls: prometheus.NewHistogramVec(histogram("stall_seconds", "Stops of a desktop that were longer than 500 ms.", 1, 2, 5, 15, 60, 300), []string{"cause"}),
+		self: self, started: started, due: due, history: history,
+		counted: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_counted_moves_total", Help: "Moves that have ended, and count in the on-time share."}, []string{"punctuality"}),
+		moves:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "driftdesk_moves_total", Help: "Moves that have ended."}, []string{"outcome"}),
+		took:    prometheus.NewHistogram(histogram("move_duration_seconds", "Time from a move's request to its arrival.", 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600)),
+		freeze:  prometheus.NewHistogram(histogram("move_freeze_seconds", "Freeze of moves that arrived.", .01, .025, .05, .1, .15, .2, .3, .4, .5, 1)),
+		sent:    prometheus.NewHistogram(histogram("move_sent_bytes", "What moves that arrived sent, after encoding.", prometheus.ExponentialBuckets(1<<18, 4, 9)...)),
+		stalls:  prometheus.NewHistogramVec(histogram("stall_seconds", "Stops of a desktop that were longer than 500 ms.", 1, 2, 5, 15, 60, 300), []string{"cause"}),
 	}
 	// A series that starts at zero shows its first increase.
 	for _, outcome := range ledger.Outcomes {
 		t.moves.WithLabelValues(outcome)
+	}
+	for _, label := range punctualities {
+		t.counted.WithLabelValues(label)
 	}
 	for _, c := range causes {
 		t.stalls.WithLabelValues(c.label)
@@ -60,7 +67,7 @@ func newTally(self cluster.Node, started time.Time, history func() ledger.Events
 }
 
 func (t *tally) parts() []prometheus.Collector {
-	return []prometheus.Collector{t.moves, t.took, t.freeze, t.sent, t.stalls}
+	return []prometheus.Collector{t.moves, t.counted, t.took, t.freeze, t.sent, t.stalls}
 }
 
 func (t *tally) Describe(out chan<- *prometheus.Desc) {
@@ -88,9 +95,10 @@ func (t *tally) Collect(out chan<- prometheus.Metric) {
 }
 
 func (t *tally) count(e ledger.Event) {
-	for outcome, label := range ledger.Outcomes {
-		if e.Action == outcome.Action() {
-			t.moves.WithLabelValues(label).Inc()
+	if m, ended := e.Ending(); ended {
+		t.moves.WithLabelValues(ledger.Outcomes[m.Outcome]).Inc()
+		if label, counts := punctualities[m.Punctuality(t.due, e.Time)]; counts {
+			t.counted.WithLabelValues(label).Inc()
 		}
 	}
 	switch e.Action {

@@ -24,7 +24,7 @@ func TestTallyCountsEachOfItsOwnEventsOnce(t *testing.T) {
 		history.Others = append(history.Others, e)
 	}
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(newTally("a/1", started, func() ledger.Events { return history }))
+	registry.MustRegister(newTally("a/1", started, time.Minute, func() ledger.Events { return history }))
 	counts := func() map[string]float64 {
 		families, err := registry.Gather()
 		require.NoError(t, err)
@@ -54,7 +54,9 @@ func TestTallyCountsEachOfItsOwnEventsOnce(t *testing.T) {
 	add(ledger.Event{Action: ledger.ActionStalled, Detail: "a disk write waited for this node's disk, its peers or its lease"})
 	add(ledger.Event{Action: ledger.ActionStalled, Detail: "its node could not renew its lease"})
 	add(ledger.Event{Action: ledger.ActionStalled, Detail: "something new"})
+	add(ledger.Event{Action: "move.cancelled", Detail: "from a to b", Length: time.Hour})
 	want := map[string]float64{
+		"moves_total cancelled": 1, "counted_moves_total late": 1,
 		"moves_total arrived": 1, "moves_total failed": 1, "move_duration_seconds": 1, "move_freeze_seconds": 1, "move_sent_bytes": 1,
 		"stall_seconds reboot": 1, "stall_seconds disk": 1, "stall_seconds lease": 1, "stall_seconds other": 1,
 	}

@@ -1,0 +1,84 @@
+package rush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+	"pgregory.net/rapid"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+var dawn = time.Date(2027, 1, 5, 6, 0, 0, 0, time.UTC)
+
+// arrival returns a move to town that queued for the link of a site for all but a minute.
+func arrival(name string, took time.Duration, queuedAt string) *apiv1.Move {
+	m := &apiv1.Move{
+		Id: "m", Desktop: name, From: "hills", To: "town", State: apiv1.MoveState_MOVE_STATE_ARRIVED, Punctuality: apiv1.Punctuality_PUNCTUALITY_ON_TIME,
+		Requested: timestamppb.New(dawn), Ended: timestamppb.New(dawn.Add(took)), Took: durationpb.New(took),
+		TimeSpent: &apiv1.TimeSpent{Queued: durationpb.New(took - time.Minute), Sending: durationpb.New(time.Minute), QueuedAt: queuedAt},
+	}
+	if took > 15*time.Minute {
+		m.Punctuality = apiv1.Punctuality_PUNCTUALITY_LATE
+	}
+	return m
+}
+
+func TestAReportBlamesTheLinkThatLateMovesQueuedFor(t *testing.T) {
+	var moves []*apiv1.Move
+	for i := range 20 {
+		moves = append(moves, arrival(fmt.Sprint("d", i+1), time.Duration(i+1)*time.Minute, "town"))
+	}
+	moves[19].TimeSpent = &apiv1.TimeSpent{Queued: durationpb.New(time.Minute), Held: durationpb.New(19 * time.Minute), QueuedAt: "town", HeldBy: "a pause"}
+	moves = append(moves, &apiv1.Move{Desktop: "waiting", From: "hills", To: "town", Requested: timestamppb.New(dawn)})
+	r := Report(moves, map[string][]*apiv1.Traffic{"hills": nil, "town": nil}, dawn.Add(time.Hour))
+
+	total := r.GetTotal()
+	require.Equal(t, 75.0, total.GetOnTimePercent())
+	require.EqualValues(t, 1, total.GetUncounted())
+	require.Equal(t, []time.Duration{10 * time.Minute, 19 * time.Minute, 20 * time.Minute},
+		[]time.Duration{total.GetWait().GetMedian().AsDuration(), total.GetWait().GetP95().AsDuration(), total.GetWait().GetMax().AsDuration()})
+	require.Equal(t, "a pause", total.GetTimeSpent().GetHeldBy())
+	require.Len(t, r.GetSlowest(), slowestShown)
+	require.Equal(t, "d20", r.GetSlowest()[0].GetDesktop())
+	var links []string
+	for _, l := range r.GetLinks() {
+		links = append(links, fmt.Sprint(l.GetSite(), " ", l.GetDirection(), " ", l.GetMoves().GetLate(), " ", l.GetMadeLate()))
+	}
+	require.Equal(t, []string{"hills in 0 0", "hills out 5 0", "town in 5 4", "town out 0 0"}, links)
+}
+
+func TestAMoveThatBothEndsTellOfCountsOnce(t *testing.T) {
+	ended := arrival("d", time.Minute, "")
+	inFlight := func(requested time.Time) *apiv1.Move {
+		return &apiv1.Move{Id: "m", Desktop: "d", From: "hills", To: "town", Requested: timestamppb.New(requested)}
+	}
+	require.Equal(t, []*apiv1.Move{ended}, Distinct([]*apiv1.Move{inFlight(dawn), ended}))
+	require.Len(t, Distinct([]*apiv1.Move{inFlight(dawn.Add(time.Hour)), ended}), 2, "a later move with the same ID")
+}
+
+func TestSeriesHoldEveryMoveAndByte(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		minutes := rapid.IntRange(-10_000, 5) // some clocks are ahead
+		var moves []*apiv1.Move
+		var traffic []*apiv1.Traffic
+		for _, minute := range rapid.SliceOf(minutes).Draw(t, "minutes") {
+			m := arrival("d", time.Minute, "")
+			m.Requested = timestamppb.New(dawn.Add(time.Duration(minute) * time.Minute))
+			moves = append(moves, m)
+			traffic = append(traffic, &apiv1.Traffic{Start: m.GetRequested(), Length: durationpb.New(time.Minute), In: &apiv1.LinkUse{MoveBytes: 1e9}})
+		}
+		r := Report(moves, map[string][]*apiv1.Traffic{"town": traffic}, dawn)
+		require.LessOrEqual(t, len(r.GetOnTimeSeries()), mostSteps+1)
+		var counted, bytes float64
+		for i, n := range r.GetOnTimeSeries() {
+			counted, bytes = counted+float64(n), bytes+float64(r.GetLinks()[0].GetMoveSeries()[i])*r.GetStep().AsDuration().Seconds()
+		}
+		require.EqualValues(t, len(moves), counted)
+		require.InDelta(t, len(moves), bytes/1e9, 0.01)
+	})
+}

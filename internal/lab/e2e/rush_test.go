@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+func TestAnOperatorLearnsWhoWasLateAndWhy(t *testing.T) {
+	const due = 10 * time.Second
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, TimeScale: float64(15 * time.Minute / due)})
+	says := func(pattern string, args ...string) {
+		t.Helper()
+		w.eventually(func(c *assert.CollectT) { assert.Regexp(c, pattern, w.must(args...)) })
+	}
+	says(`on time +no moves count`, "rush", "report")
+	says(`north +north/\d .* of \d+ Mbit/s +[\d.]+ of \d+ Mbit/s +on`, "status")
+
+	prompt, held := w.give("ann", "prompt", north), w.give("bob", "held", north)
+	w.must("moves", "pause", "--site", "west", "--reason", "cabling")
+	id := request(held, west)
+	move(prompt, south)
+	says(`held +bob +north +west +waiting +no .*cabling`, "move", "list", "--in-flight", "--late")
+	says(`late +1, with 0 refused or failed and 1 still in flight`, "rush", "report")
+	w.measures(north, "site_overdue_moves", 1)
+	w.must("moves", "resume")
+	held.ends(id, arrived)
+
+	says(`(?s)on time +50.0%: 1 of 2 arrived within 10s.*south in +1 +100.0%.*west in +1 +0.0%.*slowest.*held +bob.*prompt +ann`, "rush", "report", "--since", "1h")
+	says(`^[^\n]*\n[^\n]* held +bob +north +west +arrived +no [^\n]*\n$`, "move", "list", "--user", "bob")
+	says(`on time +100.0%`, "rush", "report", "--site", "south")
+	says(`no moves count`, "rush", "report", "--until", "1h")
+	require.Contains(t, w.fails(refused, "rush", "report", "--site", "nowhere"), "nowhere")
+	w.measures("", `counted_moves_total.*"late"`, 1)
+	w.measures(south, "site_on_time_ratio", 1)
+	w.measures(west, "site_on_time_ratio", 0)
+
+	t.Log("A link's history outlives the daemons that measured it.")
+	sent := move(w.boot("dense", dense(8)), south).GetBytesSent()
+	carried := func(c *assert.CollectT) {
+		var report apiv1.ReportRushResponse
+		require.NoError(c, protojson.Unmarshal([]byte(w.must("rush", "report", "--site", "south", "--json")), &report))
+		assert.Greater(c, report.GetLinks()[0].GetUse().GetMoveBytes(), sent/2)
+	}
+	w.eventually(carried)
+	heal := w.hit(w.KillDaemon, w.Nodes(south)...)
+	require.Contains(t, w.fails(unreachable, "rush", "report"), "no answer from south")
+	heal()
+	w.whole()
+	w.eventually(carried)
+}
