@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net/netip"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -39,7 +39,7 @@ const (
 // A clientChannel is a client at one address.
 type clientChannel struct {
 	*access.Channel
-	address netip.AddrPort
+	path udp.Path
 
 	// Gateway.mu guards the rest. Once the channel is open, desktop and token do not change.
 	stage   stage

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
 
@@ -25,14 +25,15 @@ const (
 
 type hello struct {
 	datagram []byte
-	from     netip.AddrPort
+	from     udp.Path
 }
 
 // read runs until the socket is closed.
 func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 	buffer := make([]byte, access.MaxDatagram+1)
+	reader := udp.Reader{Socket: g.cfg.Socket}
 	for {
-		n, from, err := g.cfg.Socket.ReadFromUDPAddrPort(buffer)
+		n, from, err := reader.Read(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
@@ -47,7 +48,7 @@ func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 			default:
 			}
 		case access.Sealed:
-			if l := g.channel(id); l == nil || l.address != from {
+			if l := g.channel(id); l == nil || l.path != from {
 				g.write(access.Note(access.Stranger, id), from)
 			} else if m, err := l.Open(buffer[:n]); err == nil {
 				g.hear(ctx, l, m)
@@ -56,11 +57,11 @@ func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 	}
 }
 
-func (g *Gateway) write(datagram []byte, to netip.AddrPort) {
-	_, _ = g.cfg.Socket.WriteToUDPAddrPort(datagram, to) // a failure is one more lost packet
+func (g *Gateway) write(datagram []byte, to udp.Path) {
+	_ = udp.Answer(g.cfg.Socket, datagram, to) // a failure is one more lost packet
 }
 
-func (g *Gateway) tell(l *clientChannel, m access.Message) { g.write(l.Seal(m), l.address) }
+func (g *Gateway) tell(l *clientChannel, m access.Message) { g.write(l.Seal(m), l.path) }
 
 // welcome answers handshakes until ctx ends.
 func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
@@ -69,7 +70,7 @@ func (g *Gateway) welcome(ctx context.Context, hellos <-chan hello) {
 		select {
 		case h := <-hellos:
 			keys, welcome, err := access.Answer(secret, public[:], access.ID(rand.Uint64()), h.datagram)
-			if err == nil && g.add(&clientChannel{Channel: keys, address: h.from, heard: time.Now()}) {
+			if err == nil && g.add(&clientChannel{Channel: keys, path: h.from, heard: time.Now()}) {
 				g.write(welcome, h.from)
 			}
 		case <-ctx.Done():
@@ -96,7 +97,7 @@ func (g *Gateway) add(l *clientChannel) bool {
 // hear acts on a client's message.
 func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) {
 	g.mu.Lock()
-	stage, refusal, from := l.stage, l.refusal, l.address.Addr()
+	stage, refusal, from := l.stage, l.refusal, l.path.Remote.Addr()
 	if stage == open {
 		l.heard = time.Now()
 	}
@@ -131,8 +132,8 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	}
 	g.mu.Lock()
 	g.entered--
-	if g.enteredBy[l.address.Addr()]--; g.enteredBy[l.address.Addr()] == 0 {
-		delete(g.enteredBy, l.address.Addr())
+	if g.enteredBy[l.path.Remote.Addr()]--; g.enteredBy[l.path.Remote.Addr()] == 0 {
+		delete(g.enteredBy, l.path.Remote.Addr())
 	}
 	if l.stage = unproven; err == nil {
 		l.stage, l.token, l.host, l.heard = open, id, host, time.Now()
@@ -141,7 +142,7 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	g.mu.Unlock()
 	switch {
 	case err == nil:
-		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id, "from", l.address)
+		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id, "from", l.path.Remote)
 		g.tell(l, access.Message{Verb: access.Granted})
 	case !errors.Is(err, ErrUndecided):
 		g.cut(l.ID, desktop, access.Refusal(err))

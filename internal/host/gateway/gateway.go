@@ -19,6 +19,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
 
@@ -81,7 +82,7 @@ func Listen(address string) (*net.UDPConn, error) {
 		return nil, err
 	}
 	socket := conn.(*net.UDPConn)
-	if err := errors.Join(socket.SetReadBuffer(socketBuffer), socket.SetWriteBuffer(socketBuffer)); err != nil {
+	if err := errors.Join(udp.ReportLocal(socket), socket.SetReadBuffer(socketBuffer), socket.SetWriteBuffer(socketBuffer)); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 const (
@@ -84,9 +84,10 @@ func (t *Transport) writePackets(to *peer, packets [][]byte) {
 func (t *Transport) readPackets() error {
 	r := &reassembler{pending: map[assemblyKey]*assembly{}}
 	buffer := make([]byte, maxPacket+1)
+	reader := udp.Reader{Socket: t.udp}
 	var sweep time.Time
 	for {
-		n, from, err := t.udp.ReadFromUDPAddrPort(buffer)
+		n, from, err := reader.Read(buffer)
 		now, timedOut := time.Now(), errors.Is(err, os.ErrDeadlineExceeded)
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -97,7 +98,7 @@ func (t *Transport) readPackets() error {
 			return fmt.Errorf("read datagrams: %w", err)
 		default:
 			if err := t.receivePacket(r, from, buffer[:n], now); err != nil {
-				t.warn("refused a datagram", "from", from, "error", err)
+				t.warn("refused a datagram", "from", from.Remote, "error", err)
 			}
 		}
 		if timedOut || sweep.IsZero() && len(r.pending) > 0 {
@@ -110,7 +111,7 @@ func (t *Transport) readPackets() error {
 }
 
 // receivePacket acts on nothing in a packet until it has proved authentic.
-func (t *Transport) receivePacket(r *reassembler, source netip.AddrPort, packet []byte, now time.Time) error {
+func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte, now time.Time) error {
 	h, err := parseHeader(packet)
 	if err != nil {
 		return err

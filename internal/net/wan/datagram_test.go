@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 func TestEveryLaneDelivers(t *testing.T) {
@@ -205,8 +206,8 @@ func FuzzPacket(f *testing.F) {
 	f.Add(byte(kindRelay), uint32(0), append(recipient[:], "onward"...))
 	r := &reassembler{pending: map[assemblyKey]*assembly{}}
 	f.Fuzz(func(t *testing.T, k byte, index uint32, data []byte) {
-		require.Error(t, to.receivePacket(r, netip.AddrPort{}, bytes.Clone(data), time.Now()))
-		err := to.receivePacket(r, netip.AddrPort{}, from.seal(kind(k), from.nextMessage(), int(index), nil, data), time.Now())
+		require.Error(t, to.receivePacket(r, udp.Path{}, bytes.Clone(data), time.Now()))
+		err := to.receivePacket(r, udp.Path{}, from.seal(kind(k), from.nextMessage(), int(index), nil, data), time.Now())
 		require.LessOrEqual(t, r.bytes, assemblyBytes)
 		if len(to.inbox) > 0 {
 			require.NoError(t, err)

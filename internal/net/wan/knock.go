@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"net/netip"
 	"syscall"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 // A knock's body is a number of 12 bytes and any padding. Its answer goes to wherever it came from,
@@ -67,11 +67,10 @@ func Knock(ctx context.Context, identity *pki.Identity, to cluster.Contact, full
 	return 0, ErrNoAnswer
 }
 
-func (t *Transport) answerKnock(p *peer, at netip.AddrPort, body []byte, now time.Time) error {
+func (t *Transport) answerKnock(p *peer, at udp.Path, body []byte, now time.Time) error {
 	if len(body) < answerSize {
 		return errors.New("the knock is too short")
 	}
 	answer := p.sealer.seal(kindAnswer, p.sealer.nextMessage(), 0, body[:len(runID{})], binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
-	_, err := t.udp.WriteToUDPAddrPort(answer, at)
-	return err
+	return udp.Answer(t.udp, answer, at)
 }

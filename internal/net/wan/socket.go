@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 // udpBufferBytes holds a third of a second at 100 Mbit/s.
@@ -24,11 +26,15 @@ func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	udp, err := config.ListenPacket(context.Background(), "udp", tcp.Addr().String())
+	packets, err := config.ListenPacket(context.Background(), "udp", tcp.Addr().String())
 	if err != nil {
 		return nil, nil, errors.Join(err, tcp.Close())
 	}
-	return tcp.(*net.TCPListener), udp.(*net.UDPConn), nil
+	socket := packets.(*net.UDPConn)
+	if err := udp.ReportLocal(socket); err != nil {
+		return nil, nil, errors.Join(err, tcp.Close(), socket.Close())
+	}
+	return tcp.(*net.TCPListener), socket, nil
 }
 
 // A Lack is something that the kernel will not give. The node can run without it, badly.

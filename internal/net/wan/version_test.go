@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
 var allLanes = []Lane{Datagram, Control, Bulk}
@@ -68,7 +68,7 @@ func TestTooWideAGapIsAClearErrorAtBothEnds(t *testing.T) {
 	old.stop()
 	old.bind(old.contact.Address)
 	young.Send(old.self, Datagram, []byte("refused"))
-	require.ErrorIs(t, old.receivePacket(nil, netip.AddrPort{}, old.capture(), time.Now()), ErrVersion)
+	require.ErrorIs(t, old.receivePacket(nil, udp.Path{}, old.capture(), time.Now()), ErrVersion)
 	require.NoError(t, old.listener.Close())
 	require.NoError(t, old.socket.Close())
 
