@@ -113,6 +113,7 @@ func (s *session) check(q request) syscall.Errno {
 	case cmdWrite:
 		longest, outside = maxPayload, syscall.ENOSPC
 	case cmdZeroes:
+		// NO_HOLE reserves nothing, since a Device never writes in place. Clients set it by default, so it cannot be refused.
 		flags, outside = cmdFlagFUA|cmdFlagNoHole, syscall.ENOSPC
 	case cmdTrim, cmdFlush:
 	default:

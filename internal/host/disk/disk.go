@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -120,24 +121,53 @@ func (d *Disk) Zero(ctx context.Context, off, length int64) error {
 	}
 	s := spanOf(off+head, length-head-tail)
 	defer d.locks.lock(s, true)()
-	r, err := d.replica(ctx)
+	r, err := d.readable(ctx, false) // which waits and fails as a write does, so a range that is zeros already needs no commit
 	if err != nil {
 		return err
 	}
 	var blocks []store.Block
-	for i := range s.count {
-		n := s.first + page.Number(i)
+	flush := func() error {
+		if len(blocks) == 0 {
+			return nil
+		}
+		defer func() { blocks = nil }()
+		return d.commit(len(blocks), maxZeros, func(from, to int) []store.Block { return blocks[from:to] })
+	}
+	for n := range union(s, d.image.Next, r.Store().Next) { // any other block is a hole already
 		if b := d.block(n, page.Zero, nil); b.Hash != r.Store().Hash(n) {
 			blocks = append(blocks, b)
 		}
-		if len(blocks) == maxZeros || i == s.count-1 {
-			if err := d.commit(len(blocks), maxZeros, func(from, to int) []store.Block { return blocks[from:to] }); err != nil {
+		if len(blocks) == maxZeros {
+			if err := flush(); err != nil {
 				return err
 			}
-			blocks = nil
 		}
 	}
-	return nil
+	return flush()
+}
+
+// union yields, in order, the blocks of a span that either of two sparse maps holds. Each function finds its first at or after a block.
+func union(s span, a, b func(page.Number) (page.Number, bool)) iter.Seq[page.Number] {
+	return func(yield func(page.Number) bool) {
+		after := func(next func(page.Number) (page.Number, bool), from page.Number) int64 {
+			if n, ok := next(from); ok {
+				return int64(n)
+			}
+			return s.end()
+		}
+		for inA, inB := after(a, s.first), after(b, s.first); min(inA, inB) < s.end(); {
+			n := min(inA, inB)
+			if !yield(page.Number(n)) {
+				return
+			}
+			if n == inA {
+				inA = after(a, page.Number(n+1))
+			}
+			if n == inB {
+				inB = after(b, page.Number(n+1))
+			}
+		}
+	}
 }
 
 func (d *Disk) block(n page.Number, h page.Hash, content []byte) store.Block {
@@ -222,8 +252,12 @@ func (d *Disk) commit(count, size int, part func(from, to int) []store.Block) (e
 }
 
 func (d *Disk) replica(ctx context.Context) (*replica.Replica, error) {
+	return d.readable(ctx, d.user.Guest)
+}
+
+func (d *Disk) readable(ctx context.Context, retiring bool) (*replica.Replica, error) {
 	epoch := d.user.Epoch()
-	r, err := loop.Await(ctx, d.site.Real, func(done func(*replica.Replica, error)) { d.site.Agent.Readable(d.name, epoch, d.user.Guest, done) })
+	r, err := loop.Await(ctx, d.site.Real, func(done func(*replica.Replica, error)) { d.site.Agent.Readable(d.name, epoch, retiring, done) })
 	return r, disconnect(err)
 }
 

@@ -68,8 +68,8 @@ func (d *Disk) export(ctx context.Context, perRound int, write func(off int64, d
 }
 
 func (d *Disk) exportImage(ctx context.Context, out *extents) error {
-	for i := range page.Count(d.Size()) {
-		if n := page.Number(i); d.image.Hash(n) != page.Zero {
+	for n, ok := d.image.Next(0); ok; n, ok = d.image.Next(n + 1) {
+		if d.image.Hash(n) != page.Zero {
 			if err := d.exportBlock(ctx, out, store.Block{Number: n, Hash: page.Absent}); err != nil {
 				return err
 			}

@@ -72,9 +72,14 @@ func stoppedDisk(t *testing.T, content []byte) *Disk { return hookedDisk(t, cont
 
 // hookedDisk is stoppedDisk with a hook on every node's files.
 func hookedDisk(t *testing.T, content []byte, hook memfs.Hook) *Disk {
+	return sizedDisk(t, int64(len(content)), content, hook)
+}
+
+// sizedDisk is hookedDisk for an image that has zeros after its content.
+func sizedDisk(t *testing.T, size int64, content []byte, hook memfs.Hook) *Disk {
 	library, err := image.OpenLibrary(t.TempDir())
 	require.NoError(t, err)
-	importer, err := library.Import(int64(len(content)), nil)
+	importer, err := library.Import(size, nil)
 	require.NoError(t, err)
 	require.NoError(t, importer.Write(0, content))
 	layers, err := importer.Commit()

@@ -79,6 +79,15 @@ func (i *Image) Hash(n page.Number) page.Hash {
 	}
 }
 
+// Next returns the first block at or after n that may not be zeros, if there is one. Where the index is damaged, that is n.
+func (i *Image) Next(n page.Number) (page.Number, bool) {
+	e, err := i.next(n)
+	if err != nil {
+		return n, int(n) < i.pages
+	}
+	return e.Number, e.Number != layer.End
+}
+
 // next returns the first block at or after n that any layer holds, as the topmost holds it.
 func (i *Image) next(n page.Number) (layer.Entry, error) {
 	first := layer.Entry{Number: layer.End}
