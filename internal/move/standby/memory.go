@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
-	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -270,7 +269,6 @@ func (m *Memory) rouse() {
 // write syncs as it goes, so that the disk never has much to flush when a desktop's write needs it.
 func (m *Memory) write(batch map[page.Number]cached) error {
 	for numbers := range slices.Chunk(slices.Sorted(maps.Keys(batch)), appendPages) {
-		piece := pace.Begin()
 		blocks, room := make([]store.Block, len(numbers)), page.Borrow(len(numbers)*store.PackRoom/page.Size)
 		_ = parallel.Chunks(len(numbers), packChunk, func(from, to int) error {
 			for i := from; i < to; i++ {
@@ -283,7 +281,7 @@ func (m *Memory) write(batch map[page.Number]cached) error {
 		for steps := 0; err == nil && m.store.Untidy() && steps < 16; steps++ {
 			_, err = m.store.Tidy()
 		}
-		if piece.End(); err != nil {
+		if err != nil {
 			return err
 		}
 	}
