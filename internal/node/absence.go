@@ -38,7 +38,9 @@ func (n *node) noteAbsences(ctx context.Context) error {
 			now := clock.Now()
 			if awake != 0 {
 				absent = max(absent, now.Sub(awake))
-				pace.Wakeups.Waited(max(now.Sub(awake)-awakeEvery, 0))
+				late := max(now.Sub(awake)-awakeEvery, 0)
+				pace.Wakeups.Waited(late)
+				pace.Starvation.Waited(late)
 			}
 			if awake = now; !n.site.Agent.Current() { // it may no longer own the desktops
 				return

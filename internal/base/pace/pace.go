@@ -23,8 +23,10 @@ const (
 	// Waits that end within cutEvery of each other mostly had one cause, and count as one.
 	cutEvery = 200 * time.Millisecond
 
-	doublesIn   = time.Second
-	longestRest = 4 * time.Second
+	doublesIn = time.Second
+
+	// longestRest is well within the time for which a sender waits to hear from its receiver.
+	longestRest = 3 * time.Second
 
 	// A signal's usual wait is the shortest of the last one or two periods of this length.
 	usualOver = 10 * time.Second
@@ -40,9 +42,19 @@ var (
 
 	// Wakeups are how late the control plane gets to run. A cutover needs about ten, one after another, within 250 ms.
 	Wakeups = &Signal{pacer: &process, tolerance: 15 * time.Millisecond}
+
+	// Starvation is told the same waits as Wakeups. It goes by those that bulk work's giving way has not prevented.
+	Starvation = &Signal{pacer: &screens, tolerance: 40 * time.Millisecond}
 )
 
-var process pacer
+var process, screens pacer
+
+// ScreensShare is the share of what desktops send to their users. That gives way only to Starvation, and is infinite until then.
+func ScreensShare() float64 {
+	screens.mu.Lock()
+	defer screens.mu.Unlock()
+	return screens.shareNow()
+}
 
 // A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
 type Piece struct {

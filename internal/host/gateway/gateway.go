@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
@@ -62,10 +63,11 @@ type Config struct {
 
 // A Gateway is one node's part. Its methods are safe for concurrent use.
 type Gateway struct {
-	cfg   Config
-	self  cluster.Node
-	tasks sync.WaitGroup // started only by the reader of the socket
-	host  host
+	cfg    Config
+	self   cluster.Node
+	tasks  sync.WaitGroup // started only by the reader of the socket
+	host   host
+	budget budget
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
@@ -90,7 +92,10 @@ func Listen(address string) (*net.UDPConn, error) {
 
 // New returns a Gateway, which serves as a host at once and takes clients while it runs.
 func New(cfg Config) *Gateway {
-	return &Gateway{cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost()}
+	return &Gateway{
+		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
+		budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
+	}
 }
 
 // Run takes clients until ctx ends, which is no error. It closes the socket.
@@ -107,6 +112,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		select {
 		case <-tick:
 			g.host.forget()
+			g.budget.sweep(time.Now())
 			g.sweep()
 		case <-ctx.Done():
 		}
@@ -137,6 +143,14 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 
 // send must be called with no lock held. It returns a rate for the message's author to keep to, or zero.
 func (g *Gateway) send(to cluster.Node, m relay) (advice int64) {
+	if advice = g.pass(to, m); m.kind == output {
+		return g.budget.advise(time.Now(), m.desktop, len(m.body), advice)
+	}
+	return advice
+}
+
+// pass is send with only the uplink's advice.
+func (g *Gateway) pass(to cluster.Node, m relay) (advice int64) {
 	if to == g.self {
 		g.dispatch(to, m)
 		return 0
