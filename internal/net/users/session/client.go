@@ -102,7 +102,7 @@ func (c *Client) Receive(now clock.Time, packet []byte) {
 		c.boot = h.boot
 	}
 	switch {
-	case c.header.serial != 0 && h.boot != c.header.boot:
+	case c.header.serial != 0 && h.boot != c.header.boot && h.purpose != advise: // which only echoes a header
 		c.renew(now, ErrRebooted)
 	case h.serial != c.header.serial:
 	case h.purpose == unknown:

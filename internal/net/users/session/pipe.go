@@ -109,6 +109,7 @@ func (p *Pipe) take(f frame) bool {
 	case f.kind == dataFrame && p.closing:
 		p.owe(len(f.data))
 	case f.kind == dataFrame && p.input.Len()+p.owed+len(f.data) <= pipeInput:
+		p.accepted = true // a service that writes by the clock may be ahead of the credit
 		p.input.Write(f.data)
 	case f.kind == creditFrame:
 		p.accepted, p.credit = true, p.credit+int(f.number)

@@ -1,0 +1,34 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A service that writes by the clock, as a screen does, may do so before its connection has had the turn in which it is accepted.
+func TestOutputOfOneBootNeverStartsAConnectionToTheNext(t *testing.T) {
+	r := newRig(t, 1, 16<<20)
+	c := r.client()
+	r.mustDial(c, "echo")
+	p := c.Dial("echo", func() {})
+	r.step(0)
+	require.True(t, p.take(frame{kind: dataFrame, data: []byte("half a frame")}))
+	r.reboot()
+	r.run(5 * time.Second)
+	got, err := r.drain(p)
+	require.Equal(t, "half a frame", string(got))
+	require.ErrorIs(t, err, ErrRebooted)
+}
+
+func TestLateAdviceForTheFirstPacketIsNoReboot(t *testing.T) {
+	r := newRig(t, 1, 16<<20)
+	c := r.client()
+	first := c.header
+	p := r.mustDial(c, "echo")
+	first.epoch = c.Epoch() // which a client that is opening a second session already knows
+	c.Receive(r.now, Advise(first.append(nil), 1<<20))
+	_, err := available(p)
+	require.NoError(t, err)
+}
