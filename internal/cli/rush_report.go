@@ -58,8 +58,13 @@ func printRush(w io.Writer, r *apiv1.ReportRushResponse) {
 			{"late", fmt.Sprintf("%d, with %d refused or failed and %d still in flight", total.GetLate(), total.GetRefusedOrFailed(), total.GetOverdue())},
 			{"wait", spreadText(total.GetWait())},
 			{"freeze", spreadText(total.GetFreeze())},
-			{"time in all", progress.TimeSpent(total.GetTimeSpent())},
 		}...)
+	}
+	if spent := total.GetTimeSpent(); spent != nil {
+		rows = append(rows, []string{"time in all", progress.TimeSpent(&apiv1.TimeSpent{Queued: spent.GetQueued(), Sending: spent.GetSending(), Held: spent.GetHeld()})})
+		if spent.GetHeldBy() != "" {
+			rows = append(rows, []string{"held most by", spent.GetHeldBy()})
+		}
 	}
 	if n := total.GetUncounted(); n > 0 {
 		rows = append(rows, []string{"not counted", fmt.Sprintf("%d: not yet due, withdrawn, inside a site or for a drain", n)})

@@ -28,6 +28,8 @@ var procedures = []string{
 	apiv1.DriftdeskServiceListStandbysProcedure,
 	apiv1.DriftdeskServiceGetImageSkewProcedure,
 	apiv1.DriftdeskServiceListEventsProcedure,
+	apiv1.DriftdeskServiceListMovesProcedure,
+	apiv1.DriftdeskServiceReportRushProcedure,
 	apiv1.DriftdeskServiceForecastMoveProcedure,
 	apiv1.DriftdeskServiceRequestMoveProcedure,
 	apiv1.DriftdeskServicePrepareMoveProcedure,

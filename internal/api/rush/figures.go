@@ -43,6 +43,8 @@ func figures(moves []*apiv1.Move) *apiv1.MoveFigures {
 	}
 	if counted := f.GetOnTime() + f.GetLate(); counted > 0 {
 		f.OnTimePercent = new(100 * float64(f.GetOnTime()) / float64(counted))
+	}
+	if sending+queued.total().AsDuration()+held.total().AsDuration() > 0 {
 		f.TimeSpent = &apiv1.TimeSpent{Queued: queued.total(), Sending: durationpb.New(sending), Held: held.total(), QueuedAt: queued.chief(), HeldBy: held.chief()}
 	}
 	f.Wait, f.Freeze = spread(waits), spread(freezes)

@@ -8,6 +8,8 @@ import { moveCard, moveTable } from './move.js'
 import { badge, button, card, empty, figures, muted, notice, row, staleness, table } from './parts.js'
 import { href, may, poll } from './state.js'
 
+const recalledMoves = 1000
+
 /** @param {Standby} s */
 function standbyState(s) {
   if (s.error) return badge('unreachable')
@@ -37,10 +39,14 @@ const stalls = d => d.stalls && card('Stalls', muted('Stops of over 500 ms'), ta
 /** @param {Record<string, string>} params */
 export function desktop({ name = '', move: id }) {
   const answer = poll('GetDesktop', { name, withDeleted: true }, 400), d = answer.value?.desktop
+  const moves = [...d?.moves ?? []].reverse(), kept = moves.find(m => !id || m.id === id)
+  // A desktop keeps only its latest moves, and may have been erased. The sites' histories hold more.
+  const recalled = id && !kept && (d || answer.error) ? poll('ListMoves', { desktop: name, limit: recalledMoves }, 20000) : undefined
+  const chosen = kept ?? recalled?.value?.moves?.find(m => m.id === id)
   const title = h('div.title', {}, h('h1', {}, h('a.muted', { href: href('desktops') }, 'Desktops'), muted(' / '), name),
-    d && [badge(answer.error ? 'old' : word(d.state)), may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' })])
-  if (!d) return [title, staleness(answer) ?? empty('Finding it…')]
-  const moves = [...d.moves ?? []].reverse(), chosen = moves.find(m => m.id === id) ?? moves[0]
+    d && badge(answer.error ? 'old' : word(d.state)), h('a', { id: 'history', href: href('history', { subject: name }) }, 'History'),
+    d && may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' }))
+  if (!d) return [title, staleness(answer) ?? empty('Finding it…'), chosen && moveCard(chosen)]
   return [
     title,
     staleness(answer),
@@ -55,7 +61,7 @@ export function desktop({ name = '', move: id }) {
       ['Disk', bytes(d.diskBytes), `${bytes(d.overlayBytes)} of its own`],
     ])),
     h('div.split', {},
-      h('div.stack', {}, !d.deletion && standbys(name), chosen && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }))), stalls(d)),
-      h('div.stack', {}, chosen ? moveCard(chosen) : card('Convergence', null, empty('It has never been asked to move.')))),
+      h('div.stack', {}, !d.deletion && standbys(name), moves.length > 0 && card('Moves', null, moveTable(moves, chosen, m => href('desktop', { name, move: m.id }), true)), stalls(d)),
+      h('div.stack', {}, chosen ? moveCard(chosen) : card('Convergence', null, empty(!recalled ? 'It has never been asked to move.' : recalled.value ? 'No site that answers still holds that move.' : 'Asking the sites…')))),
   ]
 }

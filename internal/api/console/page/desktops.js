@@ -5,32 +5,19 @@ import { cancelMove, moveDesktop } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, date, plural, word } from './format.js'
 import { inFlight } from './move.js'
-import { badge, button, desktopLink, empty, muted, notice, row, staleness, table } from './parts.js'
-import { cluster, href, isSilent, may, place, poll, redraw } from './state.js'
+import { badge, button, desktopLink, empty, muted, notice, row, searchBox, segments, siteChoice, staleness, table } from './parts.js'
+import { cluster, href, isSilent, may, narrow, poll } from './state.js'
 
 const refreshEvery = 3000
-const typingPause = 120
 const shownStandbys = 3
 
-const filters = { '': 'All', moving: 'Moving', stopped: 'Stopped', troubled: 'Need attention', deleted: 'Deleted' }
-
-let typing = 0
+const filters = { '': 'All', moving: 'Moving', stopped: 'Stopped', troubled: 'Need attention', rebooted: 'Rebooted', unreachable: 'Out of reach', deleted: 'Deleted' }
 
 /**
  * Stays in view while the next is on its way.
  * @type {Procedures['SearchDesktops'][1] | undefined}
  */
 let shown
-
-/**
- * Starts again from the first page.
- * @param {Record<string, string>} change
- */
-function narrow(change) {
-  const { view, params } = place()
-  if (view === 'desktops') history.replaceState(null, '', href(view, { ...params, pages: '', ...change }))
-  redraw()
-}
 
 /** @param {DesktopSummary} d */
 function desktopRow(d) {
@@ -60,15 +47,9 @@ export function desktops(params) {
   return [
     h('div.title', {}, h('h1', {}, 'Desktops'), h('span.muted', { id: 'matches', role: 'status' }, shown && plural(shown.matches ?? 0, 'desktop'))),
     h('div.tools', { role: 'search' },
-      h('input', {
-        id: 'search', type: 'search', value: q, maxlength: 64, autocomplete: 'off', spellcheck: 'false',
-        placeholder: 'Search by name, user, host or image (press /)', 'aria-label': 'Search desktops',
-        oninput: ({ target }) => { clearTimeout(typing); typing = setTimeout(() => narrow({ q: target.value }), typingPause) },
-        onblur: ({ target }) => { if (target.value !== q) narrow({ q: target.value }) },
-      }),
-      h('select', { 'aria-label': 'Site', onchange: event => narrow({ site: event.target.value }) },
-        ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { value, selected: value === site }, value || 'Every site'))),
-      h('div.segments', {}, Object.entries(filters).map(([value, label]) => button(label, () => narrow({ filter: value }), { 'aria-pressed': String(value === filter) })))),
+      searchBox('search', 'Search by name, user, host or image (press /)', q, text => narrow({ q: text })),
+      siteChoice(site, value => narrow({ site: value })),
+      segments(filters, filter, value => narrow({ filter: value }))),
     staleness(answer),
     silent && notice('warn', h('span', { id: 'silent' }, `No answer from ${silent.join(', ')}.`), ' Desktops there are listed as other sites last heard of them. They are not counted, and are found only by name.'),
     h('section.card', { id: 'results', 'aria-busy': String(!answer.value) },

@@ -46,6 +46,21 @@ export function ago(time) {
 export const date = time => new Date(time).toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' })
 
 /**
+ * Returns the time of day, after the date unless that is today's.
+ * @param {Timestamp | number} time @param {boolean} withSeconds
+ */
+export function clock(time, withSeconds = true) {
+  const then = new Date(time), today = then.toDateString() === new Date().toDateString()
+  return then.toLocaleString(undefined, { ...today ? {} : { month: 'short', day: 'numeric' }, hour: '2-digit', minute: '2-digit', second: withSeconds ? '2-digit' : undefined, hourCycle: 'h23' })
+}
+
+/**
+ * Rounds down, so that a share which misses a goal never shows as meeting it.
+ * @param {number} share in percent
+ */
+export const percent = share => `${(Math.floor(share * 10 + 1e-9) / 10).toFixed(1)}%`
+
+/**
  * Returns "running" for DESKTOP_STATE_RUNNING.
  * @param {string | undefined} state
  */

@@ -2,9 +2,9 @@
 // Who changed what, and what came of it, latest first.
 
 import { h } from './dom.js'
-import { ago, bytes, seconds, span } from './format.js'
-import { badge, button, empty, muted, notice, row, staleness, table, toneOf } from './parts.js'
-import { href, poll } from './state.js'
+import { ago, bytes, clock, seconds, span } from './format.js'
+import { badge, button, empty, muted, notice, row, searchBox, segments, staleness, table, toneOf } from './parts.js'
+import { href, narrow, poll } from './state.js'
 
 const refreshEvery = 3000
 const fewest = 100, most = 1600
@@ -16,24 +16,26 @@ const kinds = { '': 'All', move: 'Moves', desktop: 'Desktops', node: 'Nodes', dr
 function eventRow(e) {
   const figures = [e.length && `after ${span(seconds(e.length))}`, e.freeze && `freeze ${span(seconds(e.freeze))}`, e.bytesSent && `${bytes(e.bytesSent)} sent`]
   return row({ 'data-key': `${e.site} ${e.seq}` },
-    h('time', { datetime: e.time, title: new Date(e.time).toLocaleString() }, ago(e.time)), e.site,
+    h('time', { datetime: e.time, title: ago(e.time) }, clock(e.time)), e.site,
     e.by ? h('a', { href: href('history', { by: e.by }) }, e.byUser && muted('user '), e.by) : muted('–'),
     badge(e.action, toneOf(e.action.slice(e.action.indexOf('.') + 1))),
-    e.subject && h('a.name', { href: href('history', { subject: e.subject }) }, e.subject),
+    e.subject && h('a.name', { href: e.ofDesktop ? href('desktop', { name: e.subject, move: e.moveId }) : href('history', { subject: e.subject }) }, e.subject),
     h('span.prose', {}, [e.detail, ...figures].filter(Boolean).join(', ')))
 }
 
 /** @param {Record<string, string>} params */
 export function events(params) {
-  const { action = '', subject = '', by = '' } = params, limit = Math.min(Number(params.limit) || fewest, most)
-  const answer = poll('ListEvents', { action, subject, by, limit }, refreshEvery)
+  const { action = '', subject = '', by = '', q = '' } = params, limit = Math.min(Number(params.limit) || fewest, most)
+  const answer = poll('ListEvents', { action, subject, by, query: q, limit }, refreshEvery)
   const list = [...answer.value?.events ?? []].reverse(), silent = [...answer.value?.unreachableSites ?? [], ...answer.value?.staleSites ?? []]
   /** @param {Record<string, string>} change */
   const go = change => () => { location.hash = href('history', { ...params, limit: '', ...change }) }
   return [
     h('div.title', {}, h('h1', {}, 'History'),
-      h('div.segments', {}, Object.entries(kinds).map(([value, label]) => button(label, go({ action: value }), { 'aria-pressed': String(value === action) }))),
-      (subject || by) && button(`${subject ? `About ${subject}` : `By ${by}`} ✕`, go({ subject: '', by: '' }), { class: 'quiet', title: 'Show all' })),
+      (subject || by) && button(`${subject ? `About ${subject}` : `By ${by}`} ✕`, go({ subject: '', by: '' }), { class: 'quiet prose', title: 'Show all' })),
+    h('div.tools', { role: 'search' },
+      searchBox('search', 'Search by desktop, user, operator, site or detail (press /)', q, text => narrow({ q: text })),
+      segments(kinds, action, value => go({ action: value })())),
     staleness(answer),
     silent.length > 0 && notice('warn', `Events at ${silent.join(', ')} may be missing, for want of an answer or a quorum.`),
     h('section.card', { id: 'events' },

@@ -9,6 +9,9 @@ import { poll } from './state.js'
 const refreshEvery = 5000
 const shownLacks = 6
 
+/** How many sites fit across a card, and how many letters of their names do if those are level. */
+const sitesAcross = 32, levelLetters = 50
+
 const cells = { held: ['✓', 'on every node'], partial: ['◐', 'some nodes lack it'], missing: ['✕', 'the site lacks it'], unknown: ['?', 'no answer'] }
 
 /**
@@ -29,12 +32,14 @@ function imageCard(image, silent) {
     const label = `${site}: ${kind === 'partial' ? `missing on ${lack?.nodes.join(', ')}` : cells[kind][1]}${old ? ' (old)' : ''}`
     return h('td', {}, h('span.cell', { class: `${kind} ${old ? 'old' : ''}`, title: label, role: 'img', 'aria-label': label }, cells[kind][0]))
   }
+  /** @param {string[]} some */
+  const grid = some => h('div.scroll', {}, h('table.skew', { class: (sites.length > 10 || sites.join('').length > levelLetters) && 'dense' },
+    h('thead', {}, h('tr', {}, h('th', { scope: 'col' }, 'Layer, top first'), some.map(site => h('th', { scope: 'col' }, h('span', {}, site))))),
+    h('tbody', {}, [...image.layers].reverse().map(layer => h('tr', {}, h('th', { scope: 'row' }, h('code', { title: layer }, short(layer))), some.map(site => cell(site, layer)))))))
   const lacks = lacking.flatMap(s => s.lacks?.map(l => h('li', {}, h('b', {}, l.wholeSite ? s.site : l.nodes.join(', ')), muted(l.nodes.length > 1 && !l.wholeSite ? ' lack ' : ' lacks '), h('code', {}, short(l.layer)))) ?? [])
   return card([image.name ?? 'unnamed', ' ', lacking.length ? badge(`incomplete at ${plural(lacking.length, 'site')}`, 'warn') : badge(silent.length ? 'at all that answer' : 'everywhere', 'good')],
     muted(`${bytes(image.sizeBytes)} · ${plural(sum(image.sites, s => s.desktops), 'desktop')} · named at ${plural(image.sites.filter(s => s.named).length, 'site')}`),
-    h('div.scroll', {}, h('table.skew', { class: sites.length > 10 && 'dense' },
-      h('thead', {}, h('tr', {}, h('th', { scope: 'col' }, 'Layer, top first'), sites.map(site => h('th', { scope: 'col' }, h('span', {}, site))))),
-      h('tbody', {}, [...image.layers].reverse().map(layer => h('tr', {}, h('th', { scope: 'row' }, h('code', { title: layer }, short(layer))), sites.map(site => cell(site, layer))))))),
+    Array.from({ length: Math.ceil(sites.length / sitesAcross) }, (_, i) => grid(sites.slice(i * sitesAcross, (i + 1) * sitesAcross))),
     lacks.length > 0 && h('ul.lacks', {}, lacks.slice(0, shownLacks), lacks.length > shownLacks && h('li', {}, muted(`and ${lacks.length - shownLacks} more`))))
 }
 

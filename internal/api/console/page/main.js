@@ -12,10 +12,11 @@ import { nodes } from './nodes.js'
 import { overview } from './overview.js'
 import { badge, button, empty, muted, notice } from './parts.js'
 import { guardClicks, watchTarget } from './pointer.js'
+import { rush } from './rush.js'
 import { cluster, explain, href, leave, place, redraw, run } from './state.js'
 
-const views = new Map(Object.entries({ overview, desktops, desktop, nodes, images, history: events }))
-const tabs = ['Overview', 'Desktops', 'Nodes', 'Images', 'History']
+const views = new Map(Object.entries({ overview, desktops, desktop, nodes, images, history: events, rush }))
+const tabs = ['Overview', 'Desktops', 'Nodes', 'Images', 'History', 'Rush']
 const themes = ['auto', 'light', 'dark']
 
 /** The element to focus once the page has been drawn. */
@@ -96,7 +97,7 @@ addEventListener('keydown', event => {
   if (tab) location.hash = href(tab.toLowerCase())
   if (event.key !== '/') return
   event.preventDefault()
-  if (place().view !== 'desktops') location.hash = href('desktops')
+  if (!['desktops', 'history'].includes(place().view)) location.hash = href('desktops')
   focusNext = 'search'
   redraw()
 })

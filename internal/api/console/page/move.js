@@ -3,10 +3,11 @@
 
 import { cancelMove } from './actions.js'
 import { h } from './dom.js'
-import { ago, bytes, num, plural, seconds, span, word } from './format.js'
+import { ago, bytes, clock, num, plural, seconds, span, word } from './format.js'
 import { badge, button, card, desktopLink, empty, figures, meter, muted, notice, row, table } from './parts.js'
 import { plot } from './plot.js'
 import { may } from './state.js'
+import { timeSpent } from './time.js'
 
 /** @param {Move} m */
 export const inFlight = m => !m.ended
@@ -22,6 +23,9 @@ export function progress(m) {
 
 /** @param {Move} m */
 export const route = m => h('span.route', {}, m.from, muted(' → '), m.toNode ?? m.to)
+
+/** @param {Move} m */
+export const lateBadge = m => m.punctuality === 'PUNCTUALITY_LATE' && badge('late')
 
 /** @param {Move} m */
 const saved = m => Math.max(num(m.wholeBytes) - num(m.bytesSent), 0)
@@ -43,13 +47,16 @@ function gist(m) {
   return m.wholeBytes && muted(`saved ${bytes(saved(m))} (${savedPart(m)})`)
 }
 
-/** @param {(Move & {old?: boolean})[]} moves @param {Move | undefined} chosen @param {(m: Move) => string} link */
-export const moveTable = (moves, chosen, link) => table(['Desktop', 'Route', 'State', 'Progress', '#Rounds', '#Sent', '#Freeze', '#When'], moves.map(m => {
+/**
+ * @param {(Move & {old?: boolean})[]} moves @param {Move | undefined} chosen @param {(m: Move) => string} link
+ * @param {boolean} own they are all of one desktop, and go by their times
+ */
+export const moveTable = (moves, chosen, link, own = false) => table([own ? 'Requested' : 'Desktop', 'Route', 'State', ...own ? [] : ['Progress', '#Rounds'], '#Sent', '#Freeze', own ? '#Took' : '#When'], moves.map(m => {
   const current = m.id === chosen?.id && m.desktop === chosen.desktop
   return row({ 'data-key': `${m.desktop} ${m.id}`, class: `pick ${current ? 'chosen' : ''} ${m.old ? 'old' : ''}` },
-    h('a.name', { href: link(m), 'aria-current': current && 'true', onclick: () => scrollTo({ top: 0 }) }, m.desktop),
-    route(m), [badge(word(m.state)), m.old && badge('old')], gist(m), m.round ?? '–', m.bytesSent ? bytes(m.bytesSent) : '–',
-    m.freeze ? span(seconds(m.freeze)) : '–', muted(ago(m.ended ?? m.requested)))
+    h('a.name', { href: link(m), 'aria-current': current && 'true', onclick: () => scrollTo({ top: 0 }) }, own ? clock(m.requested) : m.desktop),
+    route(m), [badge(word(m.state)), lateBadge(m), m.old && badge('old')], ...own ? [] : [gist(m), m.round ?? '–'], m.bytesSent ? bytes(m.bytesSent) : '–',
+    m.freeze ? span(seconds(m.freeze)) : '–', own ? span(seconds(m.took)) : muted(ago(m.ended ?? m.requested)))
 }))
 
 /** @param {Move} m @param {import('./dom.js').Child} warning @param {boolean} outline it is from a list, which leaves rounds out */
@@ -58,19 +65,21 @@ export function moveCard(m, warning = null, outline = false) {
   const took = (Date.parse(m.ended ?? new Date().toISOString()) - Date.parse(m.requested)) / 1000
   const freeze = m.freeze ?? m.forecastFreeze
   return card([desktopLink(m.desktop), ' ', route(m)], [
-    h('span', { id: 'move-state' }, badge(state)),
+    h('span', { id: 'move-state' }, badge(state)), lateBadge(m),
     live && may('helpdesk') && button('Cancel…', () => cancelMove(m), { id: 'cancel', 'aria-label': `Cancel the move of ${m.desktop}` }),
   ],
   warning,
   m.reason && notice(['refused', 'failed'].includes(state) ? 'bad' : '', h('span', { id: 'reason' }, m.reason)),
+  m.reboot && notice('warn', `The desktop rebooted during this move, and lost its memory: ${m.reboot.cause}`),
   figures([
     [live ? 'Forecast freeze' : 'Freeze', h('span', { id: 'freeze' }, freeze ? span(seconds(freeze)) : '–'), m.attempts && plural(m.attempts, 'pause')],
-    ['Sent', bytes(m.bytesSent), `in ${plural(m.round ?? 0, 'round')}`],
+    ['Sent', bytes(m.bytesSent), m.round ? `in ${plural(m.round, 'round')}` : ''],
     live ? ['Left', m.round ? bytes(m.bytesLeft) : '–', m.dirtyBytesPerSecond && `+${bytes(m.dirtyBytesPerSecond)}/s`]
       : ['Saved', h('span', { id: 'saved' }, arrived && m.wholeBytes ? savedPart(m) : '–'), arrived && m.wholeBytes && bytes(saved(m))],
     [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : m.byUser ? 'for its user' : 'for an operator'],
   ]),
+  m.timeSpent && timeSpent(m.timeSpent),
   m.rounds ? plot(m, live) : empty(
-    !m.round ? (live ? 'No round has begun.' : 'It sent no rounds.')
+    !m.round && !m.bytesSent ? (live ? 'No round has begun.' : 'It sent no rounds.')
       : outline ? 'Asking its host for the rounds…' : 'Only a desktop’s four latest moves keep their rounds.'))
 }

@@ -5,7 +5,7 @@ import { count, plural, rate, seconds, span, sum, word } from './format.js'
 import { map } from './map.js'
 import { inFlight, moveCard, moveTable } from './move.js'
 import { card, carried, empty, figures, lastHeard, legend, muted, notice, staleness } from './parts.js'
-import { cluster, href, isOld, poll } from './state.js'
+import { cluster, href, isOld, isSilent, poll } from './state.js'
 
 const shownMoves = 40
 const shownAlarms = 4
@@ -25,16 +25,23 @@ function knownMoves() {
   return [...moves.values()].sort((a, b) => rank(a) - rank(b) || time(a) - time(b))
 }
 
+/** @param {string} filter of the list of desktops @param {number} n */
+const tally = (filter, n) => h('a', { id: filter, href: href('desktops', { filter }), class: n > 0 && 'alert' }, count(n))
+
 /** @param {Move[]} moves */
 function totals(moves) {
   const { sites } = cluster, fresh = sites.filter(k => !isOld(k)), nodes = sites.flatMap(k => k.site.nodes ?? [])
   const up = fresh.flatMap(k => k.site.nodes ?? []).filter(n => n.up).length
-  const degraded = sum(sites, k => k.site.degradedDesktops), old = sum(sites.filter(isOld), k => k.site.desktops)
+  const degraded = sum(sites, k => k.site.degradedDesktops), silent = sites.filter(isSilent)
+  const old = sum(sites.filter(isOld), k => k.site.desktops)
   const freezes = moves.filter(m => m.freeze).map(m => seconds(m.freeze)).sort((a, b) => a - b)
   return figures([
     ['Sites answering', h('span', { id: 'sites' }, `${fresh.length} of ${sites.length}`), `${up} of ${plural(nodes.length, 'node')} up`],
     ['Desktops', h('a', { id: 'total', href: href('desktops') }, count(sum(sites, k => k.site.desktops))),
       old ? `${count(old)} as last heard` : degraded ? `${count(degraded)} short of replicas` : 'none short of replicas'],
+    ['Out of reach', [tally('unreachable', sum(sites, k => isSilent(k) ? k.site.desktops : k.site.unreachableDesktops)), silent.some(k => !k.heard) && '+'],
+      silent.length ? `with ${plural(silent.length, 'silent site')}` : 'with no live host'],
+    ['Rebooted', tally('rebooted', sum(sites, k => k.site.rebootedDesktops)), 'in the last 24 hours'],
     ['Moves in flight', h('a', { href: href('desktops', { filter: 'moving' }) }, count(sum(fresh, k => k.site.moves))), `${rate(sum(fresh, k => k.in?.moves))} on the links`],
     ['Between sites', rate(sum(fresh, k => carried(k.in))), `${rate(sum(fresh, k => k.in?.copyingAhead))} copying ahead`],
     ['Median freeze', freezes.length ? span(freezes[(freezes.length - 1) >> 1]) : '–', freezes.length ? `of ${freezes.length} recent, the longest ${span(Math.max(...freezes))}` : 'no recent arrivals'],
@@ -47,7 +54,11 @@ function alarms() {
     ...cluster.sites.filter(k => k.error).map(k => line('bad', k.site.name, k.heard ? `is unreachable, ${lastHeard(k)}. Its figures are old.` : 'is unreachable, and is left out of the totals.')),
     ...cluster.sites.filter(k => !k.error).flatMap(k => k.site.alarms?.map(text => line('warn', k.site.name, `· ${text}`)) ?? []),
   ]
-  return h('div.alarms', { id: 'alarms' }, all.slice(0, shownAlarms),
+  const off = cluster.sites.filter(k => k.site.copyAheadOff).map(k => k.site.name)
+  return h('div.alarms', { id: 'alarms' },
+    off.length > 0 && notice('warn', h('b', {}, `Copying ahead is off at ${off.length === cluster.sites.length ? 'every site' : off.join(', ')}. `),
+      'Standbys grow old, so moves take longer. To turn it on, run ', h('code', {}, 'driftdesk site uplink SITE --copy-ahead'), '.'),
+    all.slice(0, shownAlarms),
     all.length > shownAlarms && notice('', h('a', { href: href('nodes', { only: 'trouble' }) }, `${all.length - shownAlarms} more`)))
 }
 

@@ -3,7 +3,7 @@
 
 import { h, svg } from './dom.js'
 import { ago, num, sum } from './format.js'
-import { href, isOld } from './state.js'
+import { cluster, href, isOld, place } from './state.js'
 
 /** @typedef {import('./dom.js').Child} Child */
 /** @typedef {import('./state.js').Known} Known */
@@ -12,7 +12,7 @@ import { href, isOld } from './state.js'
 const tones = {
   running: 'good', arrived: 'good', up: 'good', healthy: 'good', drained: 'good',
   copying: 'busy', cutover: 'busy', starting: 'busy', held: 'busy', draining: 'busy',
-  refused: 'bad', failed: 'bad', down: 'bad', recovering: 'bad', unreachable: 'bad', 'no quorum': 'bad',
+  late: 'bad', refused: 'bad', failed: 'bad', down: 'bad', recovering: 'bad', unreachable: 'bad', 'no quorum': 'bad',
   degraded: 'warn', stalled: 'warn', rebooted: 'warn', alarm: 'warn', 'moves paused': 'warn',
 }
 
@@ -37,8 +37,15 @@ export function table(headings, rows) {
     h('tbody', {}, rows)))
 }
 
+/** A cell of more characters than this may wrap, so that a table fits its card whatever the names. */
+const shortCell = 12
+
 /** @param {import('./dom.js').Attributes} attributes @param {Child[]} cells */
-export const row = (attributes, ...cells) => h('tr', attributes, ...cells.map(cell => h('td', {}, cell)))
+export const row = (attributes, ...cells) => h('tr', attributes, ...cells.map(cell => {
+  const element = h('td', {}, cell)
+  element.classList.toggle('long', (element.textContent ?? '').length > shortCell)
+  return element
+}))
 
 /** @param {[label: string, value: Child, note?: Child][]} facts */
 export const figures = facts =>
@@ -55,6 +62,32 @@ export const notice = (tone, ...children) => h('p.notice', { class: tone }, ...c
 
 /** @param {string} label @param {() => unknown} onclick @param {import('./dom.js').Attributes} attributes */
 export const button = (label, onclick, attributes = {}) => h('button', { type: 'button', onclick, ...attributes }, label)
+
+/** @param {Record<string, string>} labels by value @param {string} chosen @param {(value: string) => void} choose */
+export const segments = (labels, chosen, choose) =>
+  h('div.segments', {}, Object.entries(labels).map(([value, label]) => button(label, () => choose(value), { 'aria-pressed': String(value === chosen) })))
+
+/** @param {string} site empty for all @param {(site: string) => void} choose */
+export const siteChoice = (site, choose) => h('select', { 'aria-label': 'Site', onchange: event => choose(event.target.value) },
+  ['', ...cluster.sites.map(k => k.site.name)].map(value => h('option', { value, selected: value === site }, value || 'Every site')))
+
+const typingPause = 120
+let typing = 0
+
+/** @param {string} id @param {string} label @param {string} value @param {(text: string) => void} search is called when the typing pauses */
+export function searchBox(id, label, value, search) {
+  const { view } = place()
+  /** @param {{target: HTMLInputElement}} event */
+  const flush = ({ target }) => {
+    clearTimeout(typing)
+    if (place().view === view) search(target.value)
+  }
+  return h('input', {
+    id, type: 'search', value, maxlength: 64, autocomplete: 'off', spellcheck: 'false', placeholder: label, 'aria-label': label,
+    onblur: event => { if (event.target.value !== value) flush(event) },
+    oninput: event => { clearTimeout(typing); typing = setTimeout(flush, typingPause, event) },
+  })
+}
 
 /** @param {string} name */
 export const desktopLink = name => h('a.name', { href: href('desktop', { name }) }, name)
@@ -84,7 +117,10 @@ export const carried = load => sum(traffic, ([, field]) => load?.[field])
 /** @param {LinkLoad | undefined} load @returns {[string, number][]} */
 export const shares = load => traffic.map(([tone, field]) => [tone, num(load?.[field]) / Math.max(num(load?.capacity), carried(load), 1)])
 
-export const legend = () => h('span.legend', {}, traffic.map(([tone, , label]) => h('span', { class: tone }, label)))
+/** @param {{tone: string, label: string}[]} colours */
+export const key = colours => h('span.legend', {}, colours.map(({ tone, label }) => h('span', { class: tone }, label)))
+
+export const legend = () => key(traffic.map(([tone, , label]) => ({ tone, label })))
 
 /** @param {Known} known */
 export function health(known) {

@@ -11,6 +11,7 @@ interface ClusterNode { name: string, up?: boolean, voter?: boolean, release?: s
 interface Site {
   name: string, error?: string, leader?: string, nodes?: ClusterNode[], alarms?: string[]
   desktops?: number, moves?: number, degradedDesktops?: number, draining?: boolean, movesPaused?: boolean
+  copyAheadOff?: boolean, rebootedDesktops?: number, unreachableDesktops?: number
 }
 
 interface LinkLoad { capacity?: Uint64, moves?: Uint64, copyingAhead?: Uint64, users?: Uint64, fromSites?: Record<string, Uint64> }
@@ -26,6 +27,26 @@ interface Move {
   requested: Timestamp, ended?: Timestamp, round?: number, rounds?: Round[], attempts?: number, movesAhead?: number
   bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
   freeze?: Duration, forecastFreeze?: Duration, forecastArrival?: Duration
+  user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
+}
+
+interface TimeSpent { queued?: Duration, sending?: Duration, held?: Duration, queuedAt?: string, heldBy?: string }
+
+interface Spread { median: Duration, p95: Duration, max: Duration }
+
+interface MoveFigures {
+  onTime?: number, late?: number, onTimePercent?: number, refusedOrFailed?: number, overdue?: number, uncounted?: number
+  wait?: Spread, freeze?: Spread, timeSpent?: TimeSpent
+}
+
+interface LinkReport {
+  site: string, direction: string, moves: MoveFigures, madeLate?: number, moveSeries: Uint64[], copyAheadSeries: Uint64[], userSeries: Uint64[]
+  use: { moveBytes?: Uint64, copyAheadBytes?: Uint64, userBytes?: Uint64, capacity?: Uint64, full?: Duration, longestQueue?: number }
+}
+
+interface RushReport {
+  dueWithin: Duration, total: MoveFigures, links?: LinkReport[], slowest?: Move[], unreachableSites?: string[], truncatedSites?: string[]
+  seriesStart: Timestamp, step: Duration, onTimeSeries: number[], lateSeries: number[]
 }
 
 interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
@@ -51,7 +72,7 @@ interface Drain { target: string, operator?: string, done?: boolean, desktopsAtS
 
 interface ClusterEvent {
   site: string, seq: Uint64, time: Timestamp, by?: string, byUser?: boolean, action: string, subject?: string, detail?: string
-  length?: Duration, freeze?: Duration, bytesSent?: Uint64
+  length?: Duration, freeze?: Duration, bytesSent?: Uint64, moveId?: string, ofDesktop?: boolean
 }
 
 interface Forecast { refusal?: string, wait?: string, alreadyThere?: boolean, bytes?: Uint64, layerBytes?: Uint64, duration?: Duration, freeze?: Duration }
@@ -66,9 +87,11 @@ interface Procedures {
   ListStandbys: [{ name: string }, { standbys?: Standby[] }]
   GetImageSkew: [{}, { images?: ImageSkew[], unreachableSites?: string[], unreachableNodes?: string[] }]
   ListEvents: [
-    { action: string, subject: string, by: string, limit: number },
+    { action: string, subject: string, by: string, query: string, limit: number },
     { events?: ClusterEvent[], more?: boolean, unreachableSites?: string[], staleSites?: string[] },
   ]
+  ListMoves: [{ site?: string, user?: string, desktop?: string, late?: boolean, slowest?: boolean, since?: Timestamp, limit: number }, { moves?: Move[] }]
+  ReportRush: [{ site: string, since?: Timestamp }, RushReport]
   ForecastMove: [{ name: string, to: string }, Forecast]
   RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]

@@ -119,15 +119,16 @@ const polls = new Map()
  * Returns the latest answer to a call, which is repeated for as long as each drawing of the page asks for it.
  * @template {keyof Procedures} P
  * @param {P} procedure @param {Procedures[P][0]} request @param {number} everyMs
+ * @param {number} [hours] if given, each call is about this many hours before it
  * @returns {Answer<Procedures[P][1]>}
  */
-export function poll(procedure, request, everyMs) {
-  const key = procedure + JSON.stringify(request)
+export function poll(procedure, request, everyMs, hours) {
+  const key = JSON.stringify([procedure, request, hours])
   const p = polls.get(key) ?? { wanted: true, stop: new AbortController() }
   async function repeat() {
     for (const { signal } = p.stop; !signal.aborted; await sleep(p.error ? Math.max(everyMs, retryAfter) : everyMs)) {
       if (document.hidden) continue
-      await call(procedure, request, signal).then(
+      await call(procedure, hours ? { ...request, since: new Date(Date.now() - hours * 3600000).toISOString() } : request, signal).then(
         value => Object.assign(p, { value, heard: Date.now(), error: undefined }),
         error => Object.assign(p, { error: explain(error) }))
       redraw()
@@ -148,4 +149,14 @@ export function place() {
 export function href(view, params = {}) {
   const query = String(new URLSearchParams(/** @type {string[][]} */ (Object.entries(params).filter(([, value]) => value))))
   return `#${view}${query && '?'}${query}`
+}
+
+/**
+ * Changes some of the place's parameters, with no step for the back button. A list starts again from its first page.
+ * @param {Record<string, string>} change
+ */
+export function narrow(change) {
+  const { view, params } = place()
+  history.replaceState(null, '', href(view, { ...params, pages: '', limit: '', ...change }))
+  redraw()
 }
