@@ -145,9 +145,7 @@ func (c Evacuate) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		switch {
 		case d.Presence == Away:
-			if t.rekeep(d, "", 0) != nil {
-				d.vacate()
-			}
+			t.rehouse(d)
 		case step.move.Drain > 0:
 			if step.move.Drain > 1 { // a drain's tries take one place in the history
 				d.Moves = d.Moves[:len(d.Moves)-1]

@@ -91,7 +91,7 @@ func (s *State) nextStep(d *Desktop, now time.Time) Step {
 	switch {
 	case d.Attempt != nil || !s.burdensome(d):
 	case d.Presence == Away:
-		step.Due = true
+		step.Due, step.Obstacle = s.rehousing(d)
 	case !s.Live(d.Host) || d.Revoked || !d.Started:
 		step.Obstacle = "it is not running on a node that is up"
 	case d.Pending() != nil:

@@ -35,7 +35,7 @@ func (c Create) apply(t *txn) error {
 		return err
 	}
 	trial := &Desktop{Spec: c.Spec}
-	if err := t.place(trial, "", t.storing(c.Spec, 0)); err != nil {
+	if err := t.place(trial, "", trial.memory(), t.storing(c.Spec, 0)); err != nil {
 		return err
 	}
 	t.Claims[c.Name] = Claim{c.Spec, trial.Host.Node, trial.Heir}
@@ -77,10 +77,10 @@ func (c Grant) apply(t *txn) error {
 		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
 		d.renew(t.Index)
 		t.announce(d)
-		if t.place(d, "", t.storing(d.Spec, 0)) == nil {
+		if t.place(d, "", d.memory(), t.storing(d.Spec, 0)) == nil {
 			return nil
 		}
-		return t.place(d, "", func(cluster.Node) bool { return true }) // a disk has filled since the claim was admitted
+		return t.place(d, "", d.memory(), func(cluster.Node) bool { return true }) // a disk has filled since the claim was admitted
 	})
 	switch {
 	case claimed && err == nil:

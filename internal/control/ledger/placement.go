@@ -68,15 +68,16 @@ func (t *txn) seat(d *Desktop, host cluster.Node, replicas []cluster.Member) err
 	if d.Presence == Resident && t.hosts(d.Host.Node) != nil && host != d.Host.Node && t.Free(host) >= d.memory() {
 		return nil
 	}
-	at, err := t.room([]cluster.Node{host}, func(host cluster.Node) []cluster.Node { return among(t.heirs(host), NodesOf(replicas)) }, d.memory())
+	at, err := t.room([]cluster.Node{host}, func(host cluster.Node) []cluster.Node { return among(t.heirsOf(d, host), NodesOf(replicas)) }, d.memory())
 	d.Heir = at.heir
 	return err
 }
 
 // place chooses a host and replicas for a record that has no acknowledged writes at this site. It keeps the nodes
 // that it can, for the sake of the copies that they hold, and takes others only if they pass the test of their disks.
-func (t *txn) place(d *Desktop, want cluster.Node, stores func(cluster.Node) bool) error {
-	up, held := slices.DeleteFunc(t.upNodes(t.byMemory), t.Removing), NodesOf(d.Replicas)
+func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(cluster.Node) bool) error {
+	up, holders := slices.DeleteFunc(t.upNodes(t.byMemory), t.Removing), t.holders(d)
+	held := slices.Concat(holders, NodesOf(d.Replicas))
 	switch {
 	case len(up) < 2:
 		return fmt.Errorf("site %s %w", t.Site, ErrDegraded)
@@ -91,7 +92,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, stores func(cluster.Node) boo
 			full = append(full, n)
 		}
 	}
-	hosts := slices.DeleteFunc(among(slices.Concat([]cluster.Node{d.Host.Node}, held, up), usable), t.Draining)
+	hosts := slices.DeleteFunc(among(slices.Concat(holders, []cluster.Node{d.Host.Node}, held, up), usable), t.Draining)
 	if want != "" {
 		hosts = []cluster.Node{want}
 	}
@@ -101,9 +102,9 @@ func (t *txn) place(d *Desktop, want cluster.Node, stores func(cluster.Node) boo
 		return t.errNoDisk(full[0])
 	}
 	at, err := t.room(hosts, func(host cluster.Node) []cluster.Node {
-		heirs := among(t.heirs(host), usable)
+		heirs := among(t.heirsOf(d, host), usable)
 		return append(among(heirs, held), heirs...)
-	}, d.memory())
+	}, memory)
 	if err != nil {
 		return err
 	}

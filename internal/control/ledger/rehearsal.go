@@ -17,8 +17,7 @@ func (s *State) Rehearse(c Keep, now time.Time) (cluster.Node, error) {
 	defer s.count(old, 1)
 	t, d := &txn{State: s, now: now}, old.clone()
 	if c.Site != s.Site {
-		err := c.change(t, d)
-		return d.Host.Node, err
+		return c.change(t, d)
 	}
 	if err := t.targets(d, c.On); err != nil {
 		return "", err

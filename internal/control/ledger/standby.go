@@ -74,33 +74,25 @@ type Keep struct {
 }
 
 func (c Keep) apply(t *txn) error {
-	return t.edit(c.Name, func(d *Desktop) error { return c.change(t, d) })
+	return t.edit(c.Name, func(d *Desktop) error {
+		_, err := c.change(t, d)
+		return err
+	})
 }
 
-func (c Keep) change(t *txn, d *Desktop) error {
+// change returns the node that is to keep the standby, as rekeep does.
+func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 	if d.Presence == Resident || d.Attempt != nil {
-		return fmt.Errorf("desktop %s is %w at %s", c.Name, ErrBusy, t.Site)
+		return "", fmt.Errorf("desktop %s is %w at %s", c.Name, ErrBusy, t.Site)
 	}
 	if err := cmp.Or(t.Receives(c.On), d.learn(c.Sighting)); err != nil {
-		return err
+		return "", err
 	}
 	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged {
-		return ErrStale
+		return "", ErrStale
 	}
 	d.Spec, d.Worth, d.Valued = c.Spec, c.Worth, t.now
-	return t.rekeep(d, c.On, c.Bytes)
-}
-
-// rekeep places a standby, and fences its last keeper if that has changed.
-func (t *txn) rekeep(d *Desktop, on cluster.Node, bytes int64) error {
-	keeper, revoked := d.Host, d.Revoked
-	if err := t.place(d, on, t.storing(d.Spec, bytes)); err != nil {
-		return err
-	}
-	if d.Host != keeper || revoked {
-		d.Term = store.Term{Epoch: d.Highest, Index: t.Index}
-	}
-	return nil
+	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
 }
 
 // Discard gives up a standby, to make room for others.

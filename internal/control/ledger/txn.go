@@ -30,6 +30,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 		return err
 	}
 	t.recoverRevoked(d)
+	t.replaceKeeper(d)
 	t.divert(d)
 	t.bequeath(d)
 	t.recruit(d)

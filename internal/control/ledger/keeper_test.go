@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+var keepAnn = Keep{Sighting: Sighting{Name: "ann", ID: "ann0", Site: "b", Epoch: 1}, Spec: specOf("ann"), Worth: Likely}
+
+func keeping(t testing.TB, nodes int) fixture {
+	f := newFixture(t, nodes)
+	f.Version = MendsSince
+	f.do(keepAnn)
+	return f
+}
+
+// fill lists the replicas that a standby's keeper would fill, and returns them.
+func (f fixture) fill(name string) (filled []cluster.Node) {
+	for _, n := range f.Desktop(name).Copies() {
+		d := f.Desktop(name)
+		c := List{Name: name, Term: d.Term, Unlistings: d.Unlistings, Member: f.Member(n), Replaces: n}
+		if n == d.Joining {
+			c.Replaces = d.Leaving
+		}
+		if f.Live(d.Host) && f.Live(c.Member) && !slices.Contains(d.Replicas, c.Member) && f.as(d, c) == nil {
+			filled = append(filled, n)
+		}
+	}
+	return filled
+}
+
+func TestAStandbyPassesToItsHeirWhenItsKeeperIsLost(t *testing.T) {
+	for name, lose := range map[string]func(fixture, cluster.Node){
+		"restarted": fixture.join,
+		"silent":    func(f fixture, n cluster.Node) { f.judge(n, Gone) },
+		"sick":      func(f fixture, n cluster.Node) { f.judge(n, Sick) },
+		"damaged":   func(f fixture, n cluster.Node) { f.commit(f.batch(n, Unlist{Name: "ann"})) },
+	} {
+		f := keeping(t, 4)
+		was := f.Desktop("ann")
+		lose(f, was.Host.Node)
+		d := f.Desktop("ann")
+		require.True(t, d.KeptBy(f.Member(was.Heir)), name)
+		require.Positive(t, d.Term.Compare(was.Term), name)
+		require.Len(t, f.fill("ann"), 1, name)
+		require.False(t, f.Degraded(f.Desktop("ann")), name)
+	}
+}
+
+func TestANodeWithoutTheDiskIsFilledBeforeItKeepsAStandby(t *testing.T) {
+	f := keeping(t, 4)
+	was, keep := f.Desktop("ann"), keepAnn
+	keep.On = "a/4"
+	require.NotContains(t, was.Copies(), keep.On)
+	f.do(keep)
+	require.Equal(t, was.Host, f.Desktop("ann").Host)
+	chosen, err := f.Rehearse(keep, time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, keep.On, chosen)
+
+	require.Equal(t, []cluster.Node{keep.On}, f.fill("ann"))
+	f.do(keep)
+	require.True(t, f.Desktop("ann").KeptBy(f.Member(keep.On)))
+}
+
+func TestADrainKeepsAStandbyThatTheSiteHasNoMemoryFor(t *testing.T) {
+	f := keeping(t, 4)
+	for i := range 8 {
+		f.boot(fmt.Sprint("d", i), 1)
+	}
+	keeper := f.Desktop("ann").Host.Node
+	f.do(StartDrain{Node: keeper, Removing: true})
+	f.do(Evacuate{Name: "ann"})
+	require.Len(t, f.Desktop("ann").Replicas, Replication)
+	require.NotContains(t, f.Desktop("ann").Copies(), keeper)
+}
+
+// Drains and requests come at any time. A node is lost only while another has the disk.
+func TestAStandbysKeeperAlwaysHasItsDisk(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		f := keeping(t, rapid.IntRange(3, 6).Draw(rt, "nodes"))
+		nodes, having := f.upNodes(f.byCopies), f.Desktop("ann").Copies()
+		for range 40 {
+			n := rapid.SampledFrom(nodes).Draw(rt, "node")
+			others := slices.DeleteFunc(slices.Clone(having), func(h cluster.Node) bool { return h == n })
+			spared := len(f.upNodes(f.byCopies)) == len(nodes) && len(others) > 0
+			keep := keepAnn
+			switch action := rapid.IntRange(0, 9).Draw(rt, "action"); {
+			case action == 0 && spared:
+				f.join(n)
+				having = others
+			case action == 1 && spared:
+				f.judge(n, rapid.SampledFrom([]Health{Down, Sick, Gone}).Draw(rt, "health"))
+			case action == 2:
+				f.judge(n, Up)
+			case action == 3:
+				_ = f.try(StartDrain{Node: n, Removing: rapid.Bool().Draw(rt, "removing")})
+			case action == 4:
+				f.do(EndDrain{Node: n})
+			case action == 5:
+				_ = f.try(Evacuate{Name: "ann"})
+			case action == 6:
+				having = append(having, f.fill("ann")...)
+			case action == 8:
+				f.commit(f.batch(n, Shift{Name: "ann", Term: f.Desktop("ann").Term, To: rapid.SampledFrom(nodes).Draw(rt, "to")}))
+			case action == 7:
+				keep.On = n
+				fallthrough
+			default:
+				_ = f.try(keep)
+			}
+			d := f.Desktop("ann")
+			having = among(having, d.Copies())
+			require.Contains(rt, having, d.Host.Node)
+		}
+	})
+}
