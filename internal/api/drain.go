@@ -97,6 +97,10 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 }
 
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
+	if q.GetThisNode() {
+		err := s.catchUp(ctx)
+		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies())}, err
+	}
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
 		return nil, err
@@ -114,11 +118,15 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 		return nil, err
 	}
 	var left [][]ledger.Step // for each drain
+	var up []cluster.Node
 	err = s.read(func(state *ledger.State) {
 		steps := state.Evacuation(time.Now())
 		for _, node := range slices.Sorted(maps.Keys(state.Drains)) {
 			own := slices.DeleteFunc(slices.Clone(steps), func(step ledger.Step) bool { return state.Burden(step.Desktop, node) == ledger.Clear })
 			drains, left = append(drains, s.describeDrain(state, node, own)), append(left, own)
+			if n := state.Nodes[node]; n.Health == ledger.Up && n.Version >= ledger.MendsSince {
+				up = append(up, node)
+			}
 		}
 	})
 	waits := s.waits(ctx, slices.Concat(left...))
@@ -130,8 +138,23 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 			}
 		}
 		drains[i].Obstacles = found.sentences()
+		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
+			s.awaitCopies(ctx, node, drains[i])
+		}
 	}
 	return drains, err
+}
+
+// awaitCopies keeps a node's drain from being done while the node has a copy of memory that no other has yet. Only the node knows.
+func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv1.Drain) {
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
+	drain.Standbys = answer.GetUnsafeCopies()
+	drain.Done = err == nil && drain.GetStandbys() == 0
+	if !drain.GetDone() {
+		drain.Obstacles = append(drain.Obstacles, "its copies of desktops' memory are being passed to other nodes")
+	}
 }
 
 // describeDrain is called on the loop.

@@ -68,7 +68,10 @@ type Config struct {
 	Lags func(desktop string) map[cluster.Site]send.Lag
 
 	// Holding returns what this node holds of a standby that it keeps, and why it could not run the desktop, if it could not.
-	Holding func(*ledger.Desktop) (protocol.Holding, error)
+	Holding func(context.Context, *ledger.Desktop) (protocol.Holding, error)
+
+	// UnsafeCopies returns how many copies of desktops' memory the site might lose if this node stopped now.
+	UnsafeCopies func() int
 
 	// Load returns what the uplink carries, if this node schedules it.
 	Load func() (out, in uplink.Load, ok bool)

@@ -98,7 +98,7 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 	case keeper != s.self:
 		return atNode(ctx, s, keeper, peer.ListStandbys, q)
 	default:
-		held, err := s.Holding(d)
+		held, err := s.Holding(ctx, d)
 		obstacle = cmp.Or(obstacle, err)
 		answer.Standbys = []*apiv1.Standby{{Site: string(keeper.Site()), Keeper: string(keeper)}}
 		answer.Content = &apiv1.StandbyContent{DiskRoot: held.Roots[protocol.Disk][:], MemoryRoot: held.Roots[protocol.Memory][:], Receiving: held.Receiving}

@@ -192,7 +192,7 @@ func (n *node) run(ctx context.Context) error {
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, DryRun: n.mover.DryRun, AttachDisk: disks.Attach, Uplink: n.mail.link.Policy,
 			Monitor: monitor, DueWithin: n.cfg.DueWithin(), KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, Load: n.mail.link.Load,
+			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
@@ -236,7 +236,13 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
-	if n.shelf, err = standby.OpenShelf(filepath.Join(n.cfg.DataDir, "standbys"), int64(n.cfg.StandbyQuota), handle, n.log); err != nil {
+	if n.shelf, err = standby.OpenShelf(standby.Config{
+		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, "standbys"), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
+		Dial: func(ctx context.Context, to cluster.Node) (net.Conn, error) {
+			return n.mail.transport.Dial(ctx, to, standby.Service)
+		},
+		WantLayers: func(layers []page.Hash) { n.stock.Want(layers) },
+	}); err != nil {
 		return errors.Join(err, handle.Close())
 	}
 	n.mail.transport, err = wan.Listen(wan.Config{
@@ -245,6 +251,7 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
+	n.mail.transport.Handle(standby.Service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) { n.shelf.Serve(ctx, from, conn) })
 	n.mail.members = roster.NewKeeper(roster.Config{
 		Book: n.book, Identity: n.identity, Authority: n.cfg.Authority, Transport: n.mail.transport, Send: n.mail.gossip, Log: n.log,
 	})
@@ -271,7 +278,7 @@ func (n *node) changed(d *ledger.Desktop) {
 	}
 	n.mail.gateway.Leaving(d.Name, heir(d, n.cfg.Name))
 	n.mover.Changed(d)
-	n.shelf.Changed(d.Name)
+	n.shelf.Changed(n.site.Agent.State(), d)
 }
 
 func (n *node) erase(e ledger.Erasure) error {

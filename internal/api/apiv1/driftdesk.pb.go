@@ -8987,7 +8987,9 @@ func (*EndDrainResponse) Descriptor() ([]byte, []int) {
 type ListDrainsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
-	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Answer only with unsafe_copies.
+	ThisNode      bool `protobuf:"varint,2,opt,name=this_node,json=thisNode,proto3" json:"this_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9029,12 +9031,21 @@ func (x *ListDrainsRequest) GetSite() string {
 	return ""
 }
 
+func (x *ListDrainsRequest) GetThisNode() bool {
+	if x != nil {
+		return x.ThisNode
+	}
+	return false
+}
+
 type ListDrainsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Drains           []*Drain               `protobuf:"bytes,1,rep,name=drains,proto3" json:"drains,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many copies of desktops' memory the site might lose if the node that takes the call stopped now.
+	UnsafeCopies  uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDrainsResponse) Reset() {
@@ -9079,6 +9090,13 @@ func (x *ListDrainsResponse) GetUnreachableSites() []string {
 		return x.UnreachableSites
 	}
 	return nil
+}
+
+func (x *ListDrainsResponse) GetUnsafeCopies() uint32 {
+	if x != nil {
+		return x.UnsafeCopies
+	}
+	return 0
 }
 
 type PauseMovesRequest struct {
@@ -11583,12 +11601,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05drain\x18\x01 \x01(\v2\x13.driftdesk.v1.DrainR\x05drain\")\n" +
 	"\x0fEndDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"\x12\n" +
-	"\x10EndDrainResponse\"'\n" +
+	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"n\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\x93\x01\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"W\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"W\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +

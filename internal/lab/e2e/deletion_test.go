@@ -104,7 +104,7 @@ func TestDeletion(t *testing.T) {
 		w.waitsOn()
 		require.Equal(w.t, w.Nodes(south), w.having(name))
 		w.eventually(func(c *assert.CollectT) {
-			memory, _ := m.shelved("")
+			memory := m.shelved("")
 			assert.Empty(c, memory)
 			assert.Empty(c, w.guests(""))
 		})
@@ -186,7 +186,7 @@ func TestEveryCopyIsErasedInTimeAlsoOnNodesThatWereOffline(t *testing.T) {
 	restartPeer()
 	w.waitsOn()
 	require.Empty(t, w.having("", written, imported))
-	memory, _ := m.shelved(south)
+	memory := m.shelved(south)
 	require.Empty(t, append(memory, w.stored(south, "alice")...))
 	require.Len(t, w.list(keeper, "layers"), 1, "the base stays")
 	require.Regexp(t, `(?s)desktop\.expired.*desktop\.erased`, w.must("events", "--subject", "alice"))

@@ -23,7 +23,7 @@ import (
 func (d *desktop) goneFrom(site cluster.Site) {
 	d.t.Helper()
 	d.eventually(func(c *assert.CollectT) {
-		files, _ := d.shelved(site)
+		files := d.shelved(site)
 		assert.Empty(c, append(files, d.stored(site, d.name)...))
 	})
 }

@@ -51,7 +51,7 @@ func TestPausedMovesWaitAndThenGoOn(t *testing.T) {
 		w.must("prepare", d.name, "south")
 		w.must("prepare", d.name, "west")
 		d.standsBy(west)
-		files, _ := d.shelved(south)
+		files := d.shelved(south)
 		require.Empty(w.t, files)
 		w.must("moves", "resume")
 	})

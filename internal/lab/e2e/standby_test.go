@@ -30,27 +30,30 @@ func (w *world) copyAhead(on bool, sites ...cluster.Site) {
 	}
 }
 
-// shelved returns the files in which a site's nodes keep the desktop's memory, and their size.
-func (d *desktop) shelved(site cluster.Site) (files []string, bytes int64) {
-	for _, node := range d.Nodes(site) {
-		found, _ := filepath.Glob(filepath.Join(d.nodes[node].DataDir, "standbys", d.name+".*", "*"))
-		for _, path := range found {
-			if info, err := os.Stat(path); err == nil {
-				files, bytes = append(files, path), bytes+info.Size()
-			}
+// shelvedAt returns the files in which a node keeps the desktop's memory, and their size.
+func (d *desktop) shelvedAt(node cluster.Node) (files []string, bytes int64) {
+	found, _ := filepath.Glob(filepath.Join(d.nodes[node].DataDir, "standbys", d.name+".*", "*"))
+	for _, path := range found {
+		if info, err := os.Stat(path); err == nil {
+			files, bytes = append(files, path), bytes+info.Size()
 		}
 	}
 	return files, bytes
 }
 
+// shelved returns those files of all the nodes of a site.
+func (d *desktop) shelved(site cluster.Site) (files []string) {
+	for _, node := range d.Nodes(site) {
+		found, _ := d.shelvedAt(node)
+		files = append(files, found...)
+	}
+	return files
+}
+
 // standsBy waits until a site has all of a dense desktop's memory on disk.
 func (d *desktop) standsBy(site cluster.Site) {
 	d.t.Helper()
-	size := int64(d.show().GetMemoryBytes())
-	d.eventually(func(c *assert.CollectT) {
-		_, bytes := d.shelved(site)
-		assert.GreaterOrEqual(c, bytes, size)
-	})
+	d.eventually(func(c *assert.CollectT) { assert.NotEmpty(c, d.memoryAt(site)) })
 }
 
 // leave takes a dense desktop to south, and returns the node that keeps its standby at north.
@@ -115,9 +118,14 @@ func TestAStandbyOutlivesItsNodeAndDamageCostsOnlyTime(t *testing.T) {
 	} {
 		w.each(name, func(w *world) {
 			d := w.boot(newName(), dense(4))
-			restart := w.hit(w.Kill, d.leave())
-			files, _ := d.shelved(north)
-			c.harm(w, files[0])
+			d.leave()
+			d.mended("")
+			holders := d.memoryAt(north)
+			restart := w.hit(w.Kill, holders...)
+			for _, node := range holders { // either would make up for the other
+				files, _ := d.shelvedAt(node)
+				c.harm(w, files[0])
+			}
 			restart()
 			w.whole()
 			require.Less(w.t, move(d, north).GetBytesSent(), c.most)

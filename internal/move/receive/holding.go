@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -8,13 +9,9 @@ import (
 )
 
 // Holding returns what this node holds of a standby that it keeps, and why it could not run the desktop, if it could not.
-func (r *Receiver) Holding(d *ledger.Desktop) (h protocol.Holding, err error) {
+func (r *Receiver) Holding(ctx context.Context, d *ledger.Desktop) (h protocol.Holding, err error) {
 	h.Receiving = r.receiving(d.Name)
-	img, err := r.Depot.Open(d.Spec.Layers)
-	if err != nil {
-		return h, fmt.Errorf("%s does not have the desktop's image yet", r.Self)
-	}
-	if tree := r.Shelf.Tree(d.Name, d.Spec, img); tree != nil {
+	if tree := r.Shelf.Tree(ctx, d.Name, d.Spec); tree != nil {
 		h.Roots[protocol.Memory] = tree.Root()
 	}
 	r.Site.Do(func() {
@@ -23,6 +20,9 @@ func (r *Receiver) Holding(d *ledger.Desktop) (h protocol.Holding, err error) {
 		}
 	})
 	h.Receiving = h.Receiving || r.receiving(d.Name)
+	if _, err := r.Depot.Open(d.Spec.Layers); err != nil {
+		return h, fmt.Errorf("%s does not have the desktop's image yet", r.Self)
+	}
 	if err := r.Machines.Check(d.Name, d.Spec); err != nil {
 		return h, fmt.Errorf("%s cannot run the desktop: %w", r.Self, err)
 	}

@@ -71,8 +71,8 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if err != nil || keeper != in.Self {
 		return protocol.Redirect{Node: keeper}, err
 	}
-	if err := in.Machines.Check(in.name, in.hello.Spec); err != nil && !in.hello.Stopped {
-		return nil, protocol.Refuse("%s cannot run the desktop: %v", in.Self, err)
+	if err := in.runnable(); err != nil {
+		return nil, err
 	}
 	if err := in.open(ctx); err != nil {
 		return nil, err
@@ -137,7 +137,16 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 	if errors.Is(err, ledger.ErrFull) || errors.Is(err, ledger.ErrDraining) {
 		return nil, protocol.Refuse("%v", err)
 	}
-	return in.Site.Record(in.name), err
+	if err == nil {
+		in.Site.Do(func() {
+			state := in.Site.Agent.State()
+			record = state.Desktop(in.name)
+			if chosen, refused := state.Rehearse(h.Keep(), time.Now()); refused == nil && chosen != record.Host.Node {
+				err = fmt.Errorf("its standby is being copied to %s, which is to keep it", chosen)
+			}
+		})
+	}
+	return record, err
 }
 
 // open checks the layers, and takes the standby's memory.
@@ -149,7 +158,11 @@ func (in *intake) open(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	in.standby, in.release, err = in.Shelf.Take(ctx, in.name, in.hello.Spec, in.image)
+	take := in.Shelf.Take
+	if in.local {
+		take = in.Shelf.TakeInbound
+	}
+	in.standby, in.release, err = take(ctx, in.name, in.hello.Spec, in.image)
 	if err == nil {
 		in.standby.Lost() // the welcome tells the sender of all that was lost before
 	}
@@ -256,15 +269,19 @@ func (in *intake) close() {
 	}
 }
 
-// allowed is the receiver's side of hold. It also ends a session that was placed here before a drain began, so that it is placed anew or refused.
+// allowed is the receiver's side of hold. It also ends a session that was placed here before
+// a drain began or another node became the keeper, so that it is placed anew or refused.
 func (in *intake) allowed(placed bool) (err error) {
 	in.Site.Do(func() {
 		state := in.Site.Agent.State()
-		if d := state.Desktop(in.name); in.local || d.Attempt != nil || d.Presence == ledger.Resident {
+		d := state.Desktop(in.name)
+		if in.local || d.Attempt != nil || d.Presence == ledger.Resident {
 			return
 		}
 		if paused := state.Pause.Err(state.Site); paused != nil {
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
+		} else if placed && !d.KeptBy(in.Site.Agent.Self()) {
+			err = errors.New("it no longer keeps the standby")
 		} else if placed {
 			err = state.Receives(in.Self)
 		}

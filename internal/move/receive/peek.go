@@ -23,7 +23,6 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	answer := protocol.PeekReply{Rate: in.Link.Policy().Goodput()}
 	held := protocol.Trees{hashtree.New(page.Count(h.Spec.DiskBytes)), hashtree.New(page.Count(h.Spec.MemoryBytes))}
 	var keeper cluster.Node
-	var keeps bool
 	err := context.Canceled
 	in.Site.Do(func() {
 		state := in.Site.Agent.State()
@@ -33,7 +32,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 		}
 		answer.Lacks = slices.DeleteFunc(slices.Clone(h.Spec.Layers), func(layer page.Hash) bool { return state.Uses(layer) })
 		if record, overlay := state.Desktop(in.name), in.Site.Agent.Replica(in.name); record.Spec.ID == h.Spec.ID && overlay != nil {
-			held[protocol.Disk], keeps = overlay.Tree(), record.Host.Node == in.Self
+			held[protocol.Disk] = overlay.Tree()
 		}
 	})
 	switch {
@@ -46,12 +45,8 @@ func (in *intake) show(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	answer.Lacks = slices.DeleteFunc(answer.Lacks, in.Depot.Has)
-	if keeps {
-		img, err := in.Depot.Readable(ctx, h.Spec.Layers)
-		if err != nil {
-			return nil, err
-		}
-		if tree := in.Shelf.Tree(in.name, h.Spec, img); tree != nil {
+	if !in.local {
+		if tree := in.Shelf.Tree(ctx, in.name, h.Spec); tree != nil {
 			held[protocol.Memory] = tree
 		}
 	}

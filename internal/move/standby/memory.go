@@ -3,17 +3,21 @@
 // While a desktop runs elsewhere, its copy is the standby that a move here starts from. While it
 // runs here, the same copy holds each page as it was last sent, to make diffs against. It is only a
 // cache. Each page is kept with its hash, and one that is lost or has rotted reads as Absent.
+//
+// The copy is changed at the desktop's host or keeper. A second one follows it at the heir, which is the
+// node that would take that place, so that neither the standby nor the base for diffs is lost with a node.
+// A node that takes the place first fetches the newest copy in its site, and a node that is neither keeps
+// its copy until both others are in place. All of that goes over the LAN, as differences of hash trees.
 package standby
 
 import (
-	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -35,22 +39,19 @@ const (
 	mostHurried      = 32768
 	hurriedLargePart = 16
 
-	quiet = time.Second
-
-	appendPages = 1024
-	copyChunk   = 512
-	packChunk   = 256
+	copyChunk = 512
 )
 
 var pages = sync.Pool{New: func() any { return new([page.Size]byte) }}
 
 // A Memory is one desktop's copy. It is safe for concurrent use.
 type Memory struct {
-	store *store.Store
-	image *image.Image
-	log   *slog.Logger
-	wake  chan struct{}
-	done  chan struct{}
+	store  atomic.Pointer[store.Store] // nil until there is something to store
+	create func() (*store.Store, error)
+	image  atomic.Pointer[image.Image] // needed by Put and Read alone
+	log    *slog.Logger
+	wake   chan struct{}
+	done   chan struct{}
 
 	failed atomic.Bool // the store takes no more until it is opened again
 
@@ -60,14 +61,17 @@ type Memory struct {
 	fresh   map[page.Number]cached
 	writing map[page.Number]cached // not changed while the flusher has it
 	changed time.Time
+	version uint64 // as in mark
 	limit   int
+	hurried bool
 	lost    bool
 	closing bool
 }
 
 type cached struct {
 	hash    page.Hash
-	content *[page.Size]byte // nil if Absent, or in the image
+	content *[page.Size]byte // nil if Absent, in the image, or packed
+	packed  []byte           // as another copy stores it
 }
 
 func (c cached) release() {
@@ -84,15 +88,27 @@ func (c cached) pack(n page.Number, room *[store.PackRoom]byte) store.Block {
 	switch {
 	case c.content != nil:
 		return store.PackIn(room, n, c.hash, c.content[:])
-	case c.hash == page.Absent:
-		return store.Block{Number: n}
+	case c.packed != nil || c.hash == page.Absent || c.hash == page.Zero:
+		return store.Block{Number: n, Hash: c.hash, Data: c.packed}
 	}
 	return store.Block{Number: n, Hash: c.hash, Data: inImage}
 }
 
-func newMemory(s *store.Store, img *image.Image, log *slog.Logger) *Memory {
-	m := &Memory{store: s, image: img, log: log, tree: s.Tree(), fresh: map[page.Number]cached{}, wake: make(chan struct{}, 1), done: make(chan struct{})}
-	m.room = sync.NewCond(&m.mu)
+// emptyMemory returns a copy that creates its store only when it has pages to store, so that nobody waits for that.
+func emptyMemory(pages int, create func() (*store.Store, error), log *slog.Logger) *Memory {
+	m := &Memory{create: create, log: log, tree: hashtree.New(pages)}
+	return m.start()
+}
+
+// storedMemory returns the copy that a store holds.
+func storedMemory(s *store.Store, log *slog.Logger) *Memory {
+	m := &Memory{log: log, tree: s.Tree(), version: s.Stamp().Position.Seq}
+	m.store.Store(s)
+	return m.start()
+}
+
+func (m *Memory) start() *Memory {
+	m.fresh, m.room, m.wake, m.done = map[page.Number]cached{}, sync.NewCond(&m.mu), make(chan struct{}, 1), make(chan struct{})
 	m.Hurry(false)
 	go m.flush()
 	return m
@@ -103,10 +119,11 @@ func (m *Memory) Hurry(on bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	size := m.tree.Pages()
+	m.hurried = on
 	if m.limit = min(max(size/cachedPart, leastCached), mostCached); on {
 		m.limit = max(min(size/hurriedPart, mostHurried), size/hurriedLargePart, leastHurried)
 	}
-	m.rouse()
+	chans.Signal(m.wake)
 }
 
 // Tree returns the hashes of the pages that were put, which a read may yet find lost.
@@ -118,16 +135,12 @@ func (m *Memory) Tree() *hashtree.Tree {
 
 // Put stores pages, whose content lies end to end.
 func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) {
-	m.mu.Lock()
-	for len(m.fresh) >= m.limit+m.limit/2 {
-		m.room.Wait()
-	}
-	m.mu.Unlock()
-	copies := make([]cached, len(numbers))
+	m.awaitRoom()
+	img, copies := m.image.Load(), make([]cached, len(numbers))
 	_ = parallel.Chunks(len(numbers), copyChunk, func(from, to int) error { // most of the time goes on faults in fresh RAM
 		for i := from; i < to; i++ {
 			copies[i].hash = hashes[i]
-			if _, based := m.image.Find(hashes[i]); hashes[i] != page.Absent && !based {
+			if _, based := img.Find(hashes[i]); hashes[i] != page.Absent && !based {
 				copies[i].content = pages.Get().(*[page.Size]byte)
 				copy(copies[i].content[:], page.At(content, i))
 			}
@@ -137,22 +150,43 @@ func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.changed = time.Now()
+	next := max(m.version+1, uint64(m.changed.UnixNano()))
 	for i, n := range numbers {
-		m.put(n, copies[i])
+		if m.put(n, copies[i]) {
+			m.version = next
+		}
 	}
 }
 
-func (m *Memory) put(n page.Number, c cached) {
+func (m *Memory) awaitRoom() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for len(m.fresh) >= m.limit+m.limit/2 {
+		m.room.Wait()
+	}
+}
+
+func (m *Memory) put(n page.Number, c cached) (changed bool) {
 	if m.tree.Get(n) == c.hash {
 		c.release()
-		return
+		return false
 	}
 	m.fresh[n].release()
 	m.fresh[n] = c
 	m.tree.Set(n, c.hash)
 	if len(m.fresh) == 1 || len(m.fresh) >= m.limit {
-		m.rouse()
+		chans.Signal(m.wake)
 	}
+	return true
+}
+
+// unstored returns a page that is still in RAM. The caller holds mu.
+func (m *Memory) unstored(n page.Number) (cached, bool) {
+	c, ok := m.fresh[n]
+	if !ok {
+		c, ok = m.writing[n]
+	}
+	return c, ok
 }
 
 // Read puts the i'th of the given pages in dst(i), and returns their hashes. Absent pages are zeros.
@@ -161,23 +195,21 @@ func (m *Memory) Read(numbers []page.Number, dst func(i int) []byte) []page.Hash
 	var stored []int
 	m.mu.RLock()
 	for i, n := range numbers {
-		c, ok := m.fresh[n]
-		if !ok {
-			c = m.writing[n]
-		}
+		c, _ := m.unstored(n)
 		switch hashes[i] = m.tree.Get(n); {
 		case hashes[i] == page.Absent:
 			clear(dst(i))
 		case c.content != nil:
 			copy(dst(i), c.content[:])
-		default:
+		case c.packed == nil || c.pack(n, nil).Unpack(dst(i)) != nil:
 			stored = append(stored, i)
 		}
 	}
 	m.mu.RUnlock()
+	img := m.image.Load()
 	stored = slices.DeleteFunc(stored, func(i int) bool {
-		block, based := m.image.Find(hashes[i])
-		return based && m.image.Read(block, dst(i)) == nil
+		block, based := img.Find(hashes[i])
+		return based && img.Read(block, dst(i)) == nil
 	})
 	if len(stored) > 0 && !m.readStored(numbers, stored, hashes, dst) {
 		for _, i := range stored {
@@ -197,7 +229,7 @@ func (m *Memory) readStored(numbers []page.Number, indexes []int, hashes []page.
 	for j, i := range indexes {
 		wanted[j] = numbers[i]
 	}
-	blocks, err := m.store.Get(wanted)
+	blocks, err := m.get(wanted)
 	if err != nil {
 		return false
 	}
@@ -207,6 +239,13 @@ func (m *Memory) readStored(numbers []page.Number, indexes []int, hashes []page.
 		}
 	}
 	return true
+}
+
+func (m *Memory) get(numbers []page.Number) ([]store.Block, error) {
+	if s := m.store.Load(); s != nil {
+		return s.Get(numbers)
+	}
+	return make([]store.Block, len(numbers)), nil
 }
 
 // drop forgets a page that could not be read, unless it has been replaced meanwhile.
@@ -226,74 +265,4 @@ func (m *Memory) Lost() bool {
 	lost := m.lost
 	m.lost = false
 	return lost
-}
-
-func (m *Memory) flush() {
-	defer close(m.done)
-	for closing := false; !closing; {
-		<-m.wake
-		m.mu.Lock()
-		for len(m.fresh) < m.limit && !m.closing && time.Since(m.changed) < quiet {
-			wait := quiet - time.Since(m.changed)
-			m.mu.Unlock()
-			select {
-			case <-m.wake:
-			case <-time.After(wait):
-			}
-			m.mu.Lock()
-		}
-		batch := m.fresh
-		m.writing, m.fresh, closing = batch, map[page.Number]cached{}, m.closing
-		m.room.Broadcast()
-		m.mu.Unlock()
-
-		if err := m.write(batch); err != nil && !m.failed.Swap(true) {
-			m.log.Error("cannot store a standby, so more of it will have to be sent", "error", err)
-		}
-		m.mu.Lock()
-		m.writing = nil
-		m.mu.Unlock()
-		for _, c := range batch {
-			c.release()
-		}
-	}
-}
-
-func (m *Memory) rouse() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
-// write syncs as it goes, so that the disk never has much to flush when a desktop's write needs it.
-func (m *Memory) write(batch map[page.Number]cached) error {
-	for numbers := range slices.Chunk(slices.Sorted(maps.Keys(batch)), appendPages) {
-		blocks, room := make([]store.Block, len(numbers)), page.Borrow(len(numbers)*store.PackRoom/page.Size)
-		_ = parallel.Chunks(len(numbers), packChunk, func(from, to int) error {
-			for i := from; i < to; i++ {
-				blocks[i] = batch[numbers[i]].pack(numbers[i], (*[store.PackRoom]byte)(room[i*store.PackRoom:]))
-			}
-			return nil
-		})
-		err := errors.Join(m.store.Append(blocks, store.Stamp{}), m.store.Sync())
-		page.Return(room)
-		for steps := 0; err == nil && m.store.Untidy() && steps < 16; steps++ {
-			_, err = m.store.Tidy()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// close stores what is still in RAM. Nobody may put pages afterwards.
-func (m *Memory) close() error {
-	m.mu.Lock()
-	m.closing = true
-	m.mu.Unlock()
-	m.rouse()
-	<-m.done
-	return m.store.Close()
 }

@@ -90,7 +90,7 @@ func take(t require.TestingT, s *Shelf, spec ledger.Spec, img *image.Image) (*Me
 }
 
 func openShelf(t require.TestingT, dir string) *Shelf {
-	s, err := OpenShelf(dir, 0, nil, discard)
+	s, err := OpenShelf(Config{Dir: dir, Log: discard})
 	require.NoError(t, err)
 	return s
 }
@@ -98,6 +98,9 @@ func openShelf(t require.TestingT, dir string) *Shelf {
 func rot(t *rapid.T, dir string) {
 	files, err := filepath.Glob(filepath.Join(dir, "*", "*"))
 	require.NoError(t, err)
+	if len(files) == 0 { // nothing has been put
+		return
+	}
 	path := rapid.SampledFrom(files).Draw(t, "file")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -213,7 +216,8 @@ func TestAFailingDiskLosesPagesAndHoldsUpNobody(t *testing.T) {
 	disk := failing{vfs.OS, new(atomic.Bool)}
 	s, err := store.Open(disk, t.TempDir(), count)
 	require.NoError(t, err)
-	m := newMemory(s, testImage(t), discard)
+	m := storedMemory(s, discard)
+	m.image.Store(testImage(t))
 	defer m.close()
 	disk.broken.Store(true)
 	for n := range page.Number(count) {
@@ -228,7 +232,8 @@ func TestReadsAreTrueWhilePagesAreReplacedAndStored(t *testing.T) {
 	const count, passes = 2 * leastCached, 4
 	s, err := store.Open(vfs.OS, t.TempDir(), count)
 	require.NoError(t, err)
-	m := newMemory(s, testImage(t), discard)
+	m := storedMemory(s, discard)
+	m.image.Store(testImage(t))
 	defer m.close()
 	var writer sync.WaitGroup
 	var done atomic.Bool
@@ -265,5 +270,5 @@ func TestACopyHasOneUserAndBelongsToOneDesktop(t *testing.T) {
 	release()
 	m, _ = take(t, shelf, ledger.Spec{ID: "0b", MemoryBytes: page.Size}, img)
 	require.Zero(t, m.Tree().Len(), "a later desktop of the name sees nothing of the first")
-	require.NoDirExists(t, shelf.path("ann", spec.ID))
+	require.NoDirExists(t, shelf.slot("ann").path(spec.ID))
 }

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const (
@@ -18,35 +21,74 @@ const (
 	displaces = 0.9
 )
 
-// A holding is this node's part of one standby: a replica of its overlay, and on its keeper, its memory.
+// A holding is this node's part of one standby: a replica of its overlay, and on its keeper and its heir, its memory.
 type holding struct {
 	record *ledger.Desktop
 	worth  float64
 	bytes  int64
 }
 
-// Run removes the copies that are no longer wanted, and gives up standbys while they are over the quota, until ctx ends.
-func (s *Shelf) Run(ctx context.Context) error {
-	ticker := time.NewTicker(checkQuotaEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.wake:
-			s.tidy()
-		case <-ticker.C:
-			for _, h := range evictions(s.holdings(), s.quota) {
-				s.log.Info("giving up a standby, to stay within the quota", "desktop", h.record.Name, "worth", h.worth, "bytes", h.bytes)
-				s.site.Do(func() { s.site.Agent.Propose(ledger.Discard{Name: h.record.Name, Term: h.record.Term}, nil) })
+// askRoom begins a stream, and is answered with room: how much of the node's quota is unused.
+type (
+	askRoom struct{}
+	room    struct{ Bytes int64 }
+)
+
+// keepToQuota passes standbys that are over the quota to nodes that have room, or else gives them up, until ctx ends.
+func (s *Shelf) keepToQuota(ctx context.Context) {
+	for clock.Sleep(ctx, checkQuotaEvery) == nil {
+		excess := evictions(s.holdings(), s.cfg.Quota)
+		if len(excess) == 0 {
+			continue
+		}
+		rooms := s.rooms(ctx)
+		for _, h := range excess {
+			d := h.record
+			if to := roomiest(rooms, d); rooms[to] > h.bytes && s.cfg.Site.Apply(ctx, ledger.Shift{Name: d.Name, Term: d.Term, To: to}) == nil {
+				s.cfg.Log.Info("passing a standby to another node, to stay within the quota", "desktop", d.Name, "to", to, "bytes", h.bytes)
+				rooms[to] -= h.bytes
+				continue
 			}
+			s.cfg.Log.Info("giving up a standby, to stay within the quota", "desktop", d.Name, "worth", h.worth, "bytes", h.bytes)
+			_ = s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) // or it is still over the quota at the next check
 		}
 	}
 }
 
+// rooms returns the unused quota of the site's other nodes, of those that answer and take new copies.
+func (s *Shelf) rooms(ctx context.Context) map[cluster.Node]int64 {
+	ctx, cancel := context.WithTimeout(ctx, checkQuotaEvery)
+	defer cancel()
+	rooms := map[cluster.Node]int64{}
+	s.cfg.Site.Read(func(state *ledger.State) {
+		for name, n := range state.Nodes {
+			if name != s.cfg.Self && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
+				rooms[name] = 0
+			}
+		}
+	})
+	for node := range rooms {
+		if conn, err := s.dial(ctx, node, askRoom{}); err == nil {
+			answer, _ := receive[room](conn)
+			rooms[node] = answer.Bytes
+		}
+	}
+	return rooms
+}
+
+// roomiest returns the node with the most room of those that have no part of a standby, if any has room.
+func roomiest(rooms map[cluster.Node]int64, d *ledger.Desktop) (best cluster.Node) {
+	for node, bytes := range rooms {
+		if bytes > rooms[best] && !slices.Contains(d.Copies(), node) {
+			best = node
+		}
+	}
+	return best
+}
+
 // Admits reports whether a new standby would fit the quota once all that are worth clearly less had been given up.
 func (s *Shelf) Admits(worth float64, bytes int64) bool {
-	return admits(s.holdings(), s.quota, worth, bytes)
+	return admits(s.holdings(), s.cfg.Quota, worth, bytes)
 }
 
 // Usage returns how many standbys this node holds a part of, the disk that they take, and the quota.
@@ -54,7 +96,7 @@ func (s *Shelf) Usage() (count int, bytes, quota int64) {
 	for _, h := range s.holdings() {
 		count, bytes = count+1, bytes+h.bytes
 	}
-	return count, bytes, s.quota
+	return count, bytes, s.cfg.Quota
 }
 
 func admits(holdings []holding, quota int64, worth float64, bytes int64) bool {
@@ -81,8 +123,8 @@ func evictions(holdings []holding, quota int64) []holding {
 func (s *Shelf) holdings() []holding {
 	var holdings []holding
 	var dirs []string
-	s.site.Do(func() {
-		agent := s.site.Agent
+	s.cfg.Site.Do(func() {
+		agent := s.cfg.Site.Agent
 		for _, d := range agent.State().Desktops {
 			if d.Presence == ledger.Away && slices.Contains(d.Copies(), agent.Self().Node) {
 				holdings, dirs = append(holdings, holding{record: d, worth: d.WorthAt(time.Now())}), append(dirs, agent.Dir(d.Name, d.Spec.ID))
@@ -90,7 +132,7 @@ func (s *Shelf) holdings() []holding {
 		}
 	})
 	for i, h := range holdings {
-		holdings[i].bytes = sizeOf(dirs[i]) + sizeOf(s.path(h.record.Name, h.record.Spec.ID))
+		holdings[i].bytes = sizeOf(dirs[i]) + sizeOf(filepath.Join(s.cfg.Dir, site.Folder(h.record.Name, h.record.Spec.ID)))
 	}
 	return holdings
 }

@@ -6,103 +6,175 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// A Shelf holds the memory of each desktop that its node hosts or keeps, and keeps the node's standbys within their quota.
+// An open copy takes RAM for its hashes. One that only exchanges have used is closed after this long.
+const closeAfter = 15 * time.Second
+
+// Config says what a Shelf works with.
+type Config struct {
+	Self  cluster.Node
+	Dir   string
+	Quota int64 // zero means half the file system
+	Site  *site.Handle
+	Log   *slog.Logger
+
+	// Dial opens a stream to another node's Serve.
+	Dial func(context.Context, cluster.Node) (net.Conn, error)
+
+	// WantLayers has the node get an image that a copy refers to, which the node that passed the copy has. It does not block.
+	WantLayers func([]page.Hash)
+}
+
+// A Shelf holds its node's copies of desktops' memory, and keeps the node's standbys within their quota.
 type Shelf struct {
-	dir   string
-	quota int64
-	site  *site.Handle
-	log   *slog.Logger
-	wake  chan struct{}
+	cfg     Config
+	untidy  chan struct{}
+	replans chan struct{}
 
-	mu     sync.Mutex
-	slots  map[string]*slot // by desktop
-	review map[string]bool  // whose copies may no longer be wanted
+	mu    sync.Mutex
+	slots map[string]*slot // by desktop
 }
 
-// A slot is one desktop's copy. Only the holder of its turn uses it.
-type slot struct {
-	turn   chan struct{}
-	memory *Memory // once opened
-	id     string  // of the desktop that it belongs to; empty if there is none. It is changed under the shelf's lock too.
-
-	shown atomic.Pointer[Memory] // memory, for those who do not hold the turn
-}
-
-// OpenShelf finds the copies in dir. It removes none until it is run. A quota of zero means half the file system.
-func OpenShelf(dir string, quota int64, h *site.Handle, log *slog.Logger) (*Shelf, error) {
-	s := &Shelf{dir: dir, quota: quota, site: h, log: log, wake: make(chan struct{}, 1), slots: map[string]*slot{}, review: map[string]bool{}}
-	if err := vfs.OS.MkdirAll(dir); err != nil {
+// OpenShelf finds the copies in its folder. It removes none until it is run.
+func OpenShelf(cfg Config) (*Shelf, error) {
+	s := &Shelf{cfg: cfg, untidy: make(chan struct{}, 1), replans: make(chan struct{}, 1), slots: map[string]*slot{}}
+	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if quota == 0 {
-		size, _, err := vfs.Space(dir)
+	if cfg.Quota == 0 {
+		size, _, err := vfs.Space(cfg.Dir)
 		if err != nil {
-			return nil, fmt.Errorf("read the size of %s: %w", dir, err)
+			return nil, fmt.Errorf("read the size of %s: %w", cfg.Dir, err)
 		}
-		s.quota = size / 2
+		s.cfg.Quota = size / 2
 	}
-	folders, err := vfs.OS.List(dir)
+	folders, err := vfs.OS.List(cfg.Dir)
 	for _, folder := range folders {
 		name, id := site.SplitFolder(folder)
-		s.slot(name).id = id
+		s.slot(name).state.id = id
 	}
 	return s, err
+}
+
+// Run keeps the copies where the ledger wants them, and the standbys within the quota, until ctx ends.
+func (s *Shelf) Run(ctx context.Context) error {
+	var g errgroup.Group
+	for _, work := range []func(context.Context){s.tidy, s.mend, s.keepToQuota} {
+		g.Go(func() error { work(ctx); return nil })
+	}
+	return g.Wait()
 }
 
 func (s *Shelf) slot(name string) *slot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.slots[name] == nil {
-		s.slots[name] = &slot{turn: make(chan struct{}, 1)}
+		s.slots[name] = &slot{name: name, dir: s.cfg.Dir, log: s.cfg.Log.With("desktop", name), turn: make(chan struct{}, 1)}
 	}
 	return s.slots[name]
 }
 
-func (s *Shelf) path(name, id string) string { return filepath.Join(s.dir, site.Folder(name, id)) }
+// find returns nil for a desktop that this node has never had anything to do with.
+func (s *Shelf) find(name string) *slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.slots[name]
+}
 
-// Take waits for sole use of a desktop's copy, which is empty if there is none or it is damaged.
+func (s *Shelf) all() []*slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.slots))
+}
+
+// Changed takes note of a record that has changed. It does not block, and does not keep the state.
+func (s *Shelf) Changed(state *ledger.State, d *ledger.Desktop) {
+	if s.find(d.Name) == nil && !slices.Contains(d.Copies(), s.cfg.Self) {
+		return
+	}
+	if s.slot(d.Name).follow(planOf(state, d, s.cfg.Self)) {
+		chans.Signal(s.untidy)
+		chans.Signal(s.replans)
+	}
+}
+
+// Take waits for sole use of a desktop's copy. That is the newest in the site, or empty if there is none.
 func (s *Shelf) Take(ctx context.Context, name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
 	sl := s.slot(name)
-	select {
-	case sl.turn <- struct{}{}:
-	case <-ctx.Done():
-		return nil, nil, context.Cause(ctx)
+	if err := sl.await(ctx); err != nil {
+		return nil, nil, err
 	}
-	return s.use(name, sl, spec, img)
+	if m, release, err = s.lend(sl, spec, img); err != nil {
+		return nil, nil, err
+	}
+	if !sl.status().gathered {
+		s.gather(ctx, sl, m, true)
+	}
+	return m, release, nil
 }
 
-// TakeIdle is Take, but returns no copy and no error if the copy is in use. A copy may still be read after
-// its release, though its pages may then be found lost.
+// TakeInbound is Take for a move inside the site. It returns an empty copy that lasts until its release, and
+// leaves the desktop's own as the last host had it, since that is what the standbys at other sites hold.
+func (s *Shelf) TakeInbound(ctx context.Context, name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
+	_, releaseBase, err := s.Take(ctx, name, spec, img)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, discard := s.slot(name).scratch(spec)
+	m.image.Store(img)
+	return m, func() {
+		discard()
+		releaseBase()
+	}, nil
+}
+
+// TakeIdle is Take, but returns no copy and no error if the copy is in use, and fetches nothing. A copy may
+// still be read after its release, though its pages may then be found lost.
 func (s *Shelf) TakeIdle(name string, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
-	sl := s.slot(name)
-	select {
-	case sl.turn <- struct{}{}:
-		return s.use(name, sl, spec, img)
-	default:
-		return nil, nil, nil
+	if sl := s.slot(name); sl.try() {
+		return s.lend(sl, spec, img)
 	}
+	return nil, nil, nil
 }
 
-// Tree returns the hashes of a desktop's copy, even while that is in use. It returns nil if the copy cannot be opened.
-func (s *Shelf) Tree(name string, spec ledger.Spec, img *image.Image) *hashtree.Tree {
-	if m, release, _ := s.TakeIdle(name, spec, img); m != nil {
-		defer release()
+// lend opens the copy for the holder of its turn. After an error the turn has been given back.
+func (s *Shelf) lend(sl *slot, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
+	if m, err = sl.open(spec); err != nil {
+		sl.release()
+		return nil, nil, err
 	}
-	if m := s.slot(name).shown.Load(); m != nil {
+	m.image.Store(img)
+	sl.update(func(st *status) { st.lent = true })
+	return m, func() {
+		m.Hurry(false)
+		if sl.release(); sl.status().duty == unwanted {
+			chans.Signal(s.untidy)
+		}
+	}, nil
+}
+
+// Tree returns the hashes of a desktop's copy, even while that is in use. It returns nil if there is none to be opened.
+func (s *Shelf) Tree(ctx context.Context, name string, spec ledger.Spec) *hashtree.Tree {
+	if m, _ := s.find(name).view(ctx, spec.ID); m != nil {
 		if tree := m.Tree(); tree.Pages() == page.Count(spec.MemoryBytes) {
 			return tree
 		}
@@ -110,135 +182,50 @@ func (s *Shelf) Tree(name string, spec ledger.Spec, img *image.Image) *hashtree.
 	return nil
 }
 
-// use opens the copy for the holder of its turn.
-func (s *Shelf) use(name string, sl *slot, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
-	release = func() {
-		if sl.memory != nil {
-			sl.memory.Hurry(false)
-		}
-		<-sl.turn
-		s.Changed(name)
-	}
-	if sl.id != spec.ID {
-		s.remove(name, sl)
-	}
-	if _, err := os.Stat(s.path(name, spec.ID)); sl.memory != nil && (err != nil || sl.memory.failed.Load()) {
-		sl.close()
-	}
-	if s.setOwner(sl, spec.ID); sl.memory == nil {
-		pages, err := s.open(name, spec)
-		if err != nil {
-			release()
-			return nil, nil, err
-		}
-		sl.memory = newMemory(pages, img, s.log.With("desktop", name))
-	}
-	sl.shown.Store(sl.memory)
-	return sl.memory, release, nil
-}
-
-func (s *Shelf) open(name string, spec ledger.Spec) (*store.Store, error) {
-	dir := s.path(name, spec.ID)
-	pages, err := store.Open(vfs.OS, dir, page.Count(spec.MemoryBytes))
-	if !errors.Is(err, store.ErrDamaged) {
-		return pages, err
-	}
-	s.log.Warn("a standby is damaged, and will be sent again", "desktop", name, "error", err)
-	if err := os.RemoveAll(dir); err != nil {
-		return nil, err
-	}
-	return store.Open(vfs.OS, dir, page.Count(spec.MemoryBytes))
-}
-
-func (sl *slot) close() {
-	if sl.memory != nil {
-		_ = sl.memory.close() // what it has lost will be sent again
-		sl.memory = nil
-		sl.shown.Store(nil)
-	}
-}
-
-func (s *Shelf) remove(name string, sl *slot) {
-	if sl.close(); sl.id == "" {
-		return
-	}
-	if err := os.RemoveAll(s.path(name, sl.id)); err != nil {
-		s.log.Error("cannot remove a standby", "desktop", name, "error", err)
-	}
-	s.setOwner(sl, "")
-}
-
-// Changed says that the ledger's record of a desktop has changed. It does not block.
-func (s *Shelf) Changed(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.slots[name] != nil {
-		s.review[name] = true
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
-	}
-}
-
 // Erase durably removes the copy of a deleted desktop. It fails while that is in use.
 func (s *Shelf) Erase(name, id string) error {
 	sl := s.slot(name)
+	if sl.try() {
+		if sl.status().id == id {
+			sl.remove()
+		}
+		sl.release()
+	} else if sl.status().id == id { // otherwise the turn is a later desktop's, perhaps for good
+		return errors.New("its memory is in use")
+	}
+	return cmp.Or(os.RemoveAll(filepath.Join(s.cfg.Dir, site.Folder(name, id))), vfs.OS.SyncDir(s.cfg.Dir))
+}
+
+// tidy removes the copies that are not wanted, and closes those that are idle, until ctx ends.
+func (s *Shelf) tidy(ctx context.Context) {
+	for rest(ctx, s.untidy) {
+		for _, sl := range s.all() {
+			if !sl.status().obsolete() && !sl.status().idle() || !sl.try() {
+				continue
+			}
+			if st := sl.status(); st.obsolete() {
+				sl.remove()
+			} else if st.idle() {
+				sl.close()
+			}
+			sl.release()
+		}
+	}
+}
+
+// rest waits for a second or for news, and reports whether to go on.
+func rest(ctx context.Context, news <-chan struct{}) bool {
 	select {
-	case sl.turn <- struct{}{}:
-		if sl.id == id {
-			s.remove(name, sl)
-		}
-		<-sl.turn
-		s.Changed(name) // in case tidy found the turn taken
-	default: // perhaps for good, by a later desktop of the name
-		if s.owner(sl) == id {
-			return errors.New("its memory is in use")
-		}
+	case <-time.After(time.Second):
+	case <-news:
+	case <-ctx.Done():
 	}
-	return cmp.Or(os.RemoveAll(s.path(name, id)), vfs.OS.SyncDir(s.dir))
-}
-
-func (s *Shelf) owner(sl *slot) string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return sl.id
-}
-
-func (s *Shelf) setOwner(sl *slot, id string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	sl.id = id
-}
-
-// tidy removes the copies of desktops that are deleted, or that this node neither hosts nor keeps.
-func (s *Shelf) tidy() {
-	s.mu.Lock()
-	names := s.review
-	s.review = map[string]bool{}
-	s.mu.Unlock()
-	for name := range names {
-		sl := s.slot(name)
-		select {
-		case sl.turn <- struct{}{}:
-		default:
-			continue // its release asks again
-		}
-		wanted := true
-		s.site.Do(func() {
-			d := s.site.Agent.State().Desktop(name)
-			wanted = d.Host.Node == s.site.Agent.Self().Node && d.Spec.ID == sl.id && d.Deletion == nil
-		})
-		if !wanted {
-			s.remove(name, sl)
-		}
-		<-sl.turn
-	}
+	return ctx.Err() == nil
 }
 
 // Close closes the copies, once nothing uses them.
 func (s *Shelf) Close() {
-	for _, sl := range s.slots {
+	for _, sl := range s.all() {
 		sl.close()
 	}
 }

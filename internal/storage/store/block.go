@@ -56,7 +56,7 @@ func PackIn(room *[PackRoom]byte, n page.Number, h page.Hash, content []byte) Bl
 // Unpack fills the first page of dst with the block's content, or leaves it
 // untouched if the block is Absent. It does not check the content against Hash.
 func (b Block) Unpack(dst []byte) error {
-	if err := b.check(); err != nil {
+	if err := b.Check(); err != nil {
 		return err
 	}
 	if len(dst) < page.Size {
@@ -91,7 +91,8 @@ func (b Block) decompress(dst []byte) error {
 
 func hasData(h page.Hash) bool { return h != page.Absent && h != page.Zero }
 
-func (b Block) check() error { return checkLength(b.Number, b.Hash, len(b.Data)) }
+// Check says why Append would refuse the block, if it would for its own sake.
+func (b Block) Check() error { return checkLength(b.Number, b.Hash, len(b.Data)) }
 
 // checkLength says why a block with the hash h cannot have so much data, if it cannot.
 func checkLength(n page.Number, h page.Hash, length int) error {

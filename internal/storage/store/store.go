@@ -56,7 +56,7 @@ type Store struct {
 func (s *Store) Append(blocks []Block, stamp Stamp) error {
 	entries, data := make([]entry, len(blocks)), make([][]byte, len(blocks))
 	for i, b := range blocks {
-		if err := errors.Join(s.checkRange(b.Number, 1), b.check()); err != nil {
+		if err := errors.Join(s.checkRange(b.Number, 1), b.Check()); err != nil {
 			return err
 		}
 		entries[i] = entry{b.Number, b.Hash, extent{length: uint16(len(b.Data)), checksum: record.Checksum(b.Data)}}

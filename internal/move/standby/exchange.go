@@ -1,0 +1,217 @@
+package standby
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	// answerWithin allows for opening a large copy on a busy disk.
+	answerWithin = 20 * time.Second
+
+	mostBranches = 4096 // in one describe
+	mostPages    = 512  // in one read
+)
+
+// A mark orders the copies of one desktop's memory. A wrong order costs only bytes, since senders compare hashes.
+type mark struct {
+	// Version is the time of the last Put that changed the copy, or the copy that it was fetched from. It never falls.
+	Version uint64
+
+	// Pages tells apart copies that were stored without a version, and a whole copy from one that has lost pages.
+	Pages int
+}
+
+func (m mark) compare(other mark) int {
+	return cmp.Or(cmp.Compare(m.Version, other.Version), cmp.Compare(m.Pages, other.Pages))
+}
+
+func (m mark) after(other mark) bool { return m.compare(other) > 0 }
+
+// The frames of an exchange, in which one copy is made to match another if that is newer.
+type (
+	// contents comes first, from the side that gives. The other then asks, and ends with done.
+	contents struct {
+		Mark mark
+		Root page.Hash
+	}
+
+	describe  struct{ Branches []hashtree.Branch }
+	described struct{ Children []page.Hash }
+
+	// A read is answered with those of the pages that can be read, as they are stored now.
+	read   struct{ Numbers []page.Number }
+	blocks struct{ Blocks []store.Block }
+
+	done struct{ Mark mark }
+
+	// failure may take the place of any answer.
+	failure struct{ Reason string }
+)
+
+var frames = wire.NewUnion(map[byte]any{
+	1: pull{}, 2: push{}, 3: handOver{}, 4: handedOver{}, 5: askRoom{}, 6: room{},
+	10: contents{}, 11: describe{}, 12: described{}, 13: read{}, 14: blocks{}, 15: done{}, 16: failure{},
+})
+
+func send(conn net.Conn, frame any) error {
+	_ = conn.SetDeadline(time.Now().Add(answerWithin)) // also for the answer
+	_, err := conn.Write(frames.Frame(frame))
+	return err
+}
+
+// receive reads a frame of the given type.
+func receive[Frame any](conn net.Conn) (Frame, error) {
+	frame, err := frames.ReadFrame(conn)
+	want, ok := frame.(Frame)
+	if f, failed := frame.(failure); failed {
+		err = errors.New(f.Reason)
+	} else if err == nil && !ok {
+		err = fmt.Errorf("unexpected %T", frame)
+	}
+	return want, err
+}
+
+func ask[Answer any](conn net.Conn, question any) (answer Answer, err error) {
+	if err := send(conn, question); err != nil {
+		return answer, err
+	}
+	return receive[Answer](conn)
+}
+
+// give lets the other end take the copy, which may change meanwhile. It returns the mark that was offered, and the other copy's afterwards.
+func (m *Memory) give(conn net.Conn) (ours, theirs mark, err error) {
+	m.mu.Lock()
+	ours, tree := mark{m.version, m.tree.Len()}, m.tree.Clone()
+	m.mu.Unlock()
+	var answer any = contents{ours, tree.Root()}
+	for {
+		if !m.sound() { // so the answer may lack pages that the other copy should keep
+			return ours, theirs, errors.New("the copy has been closed, or cannot be stored")
+		}
+		question, err := ask[any](conn, answer)
+		switch q := question.(type) {
+		case done:
+			return ours, q.Mark, nil
+		case describe:
+			var children []page.Hash
+			children, err = tree.Children(q.Branches[:min(len(q.Branches), mostBranches)])
+			answer = described{children}
+		case read:
+			answer = blocks{m.blocks(q.Numbers[:min(len(q.Numbers), mostPages)])}
+		default:
+			err = errors.Join(err, fmt.Errorf("the exchange ended with %T", question))
+		}
+		if err != nil {
+			return ours, theirs, err
+		}
+	}
+}
+
+// take makes the copy match the one that is offered, if that is newer. Unless it is urgent, it gives way to desktops.
+// An exchange that breaks off leaves the version as it was, so the next one takes the rest.
+func (m *Memory) take(conn net.Conn, offer contents, urgent bool) error {
+	if !offer.Mark.after(m.mark()) {
+		return send(conn, done{m.mark()})
+	}
+	ours := m.Tree()
+	descent := hashtree.NewDescent(ours, offer.Root)
+	for branches := descent.Next(mostBranches); len(branches) > 0; branches = descent.Next(mostBranches) {
+		answer, err := ask[described](conn, describe{branches})
+		if err == nil {
+			err = descent.Answer(answer.Children)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(descent.Tree(), ours)), mostPages) {
+		if err := m.takePages(conn, numbers, urgent); err != nil {
+			return err
+		}
+	}
+	if !m.sound() {
+		return errors.New("the copy cannot be stored")
+	}
+	m.mu.Lock()
+	m.version = offer.Mark.Version
+	m.mu.Unlock()
+	chans.Signal(m.wake)
+	return send(conn, done{m.mark()})
+}
+
+func (m *Memory) takePages(conn net.Conn, numbers []page.Number, urgent bool) error {
+	if !urgent {
+		defer pace.Begin().End()
+	}
+	answer, err := ask[blocks](conn, read{numbers})
+	if err != nil {
+		return err
+	}
+	return m.putBlocks(answer.Blocks)
+}
+
+func (m *Memory) mark() mark {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return mark{m.version, m.tree.Len()}
+}
+
+func (m *Memory) sound() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return !m.closing && !m.failed.Load()
+}
+
+// blocks returns pages in their stored form, but for those that cannot be read.
+func (m *Memory) blocks(numbers []page.Number) (found []store.Block) {
+	var stored []page.Number
+	var room [store.PackRoom]byte
+	for _, n := range numbers {
+		m.mu.RLock()
+		if c, ok := m.unstored(n); ok {
+			b := c.pack(n, &room)
+			b.Data = slices.Clone(b.Data)
+			found = append(found, b)
+		} else {
+			stored = append(stored, n)
+		}
+		m.mu.RUnlock()
+	}
+	if all, err := m.get(stored); err == nil {
+		return append(found, all...)
+	}
+	for _, n := range stored {
+		one, _ := m.get([]page.Number{n})
+		found = append(found, one...)
+	}
+	return found
+}
+
+// putBlocks is Put for another copy's blocks. It leaves the version alone.
+func (m *Memory) putBlocks(blocks []store.Block) error {
+	m.awaitRoom()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.changed = time.Now()
+	for _, b := range blocks {
+		if err := b.Check(); err != nil {
+			return err
+		} else if int(b.Number) >= m.tree.Pages() {
+			return fmt.Errorf("page %d is past the end", b.Number)
+		}
+		m.put(b.Number, cached{hash: b.Hash, packed: b.Data})
+	}
+	return nil
+}
