@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,7 +19,10 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 		return nil, err
 	}
 	desktops, unreachable := s.listDesktopsAs(ctx, sites, q)
-	return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}, nil
+	if len(desktops) == 0 {
+		err = s.errIfMisspelt(ctx, q.GetUser())
+	}
+	return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}, err
 }
 
 // listDesktops returns a user's desktops, or for an empty name all, sorted by name. Tokens are given out by a user's, so that is checked.
@@ -27,8 +31,13 @@ func (s *server) listDesktops(ctx context.Context, sites []cluster.Site, user st
 }
 
 func (s *server) listDesktopsAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
+	return census(sites, q.GetUser() != "" && len(sites) > 1, func(sites []cluster.Site) ([]*apiv1.Desktop, []string) { return s.listOnce(ctx, sites, q) })
+}
+
+// listOnce joins the sites' lists as they are.
+func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
 	here := func() ([]*apiv1.Desktop, error) {
-		all, err := s.residents(ctx, q.GetUser(), q.GetWithDeleted())
+		all, err := s.residents(ctx, q)
 		if q.GetNamesOnly() {
 			for i, d := range all {
 				all[i] = &apiv1.Desktop{Name: d.GetName(), User: d.GetUser(), Epoch: d.GetEpoch()}
@@ -36,13 +45,11 @@ func (s *server) listDesktopsAs(ctx context.Context, sites []cluster.Site, q *ap
 		}
 		return all, err
 	}
-	return census(sites, q.GetUser() != "" && len(sites) > 1, func(sites []cluster.Site) ([]*apiv1.Desktop, []string) {
-		return list(ctx, s, sites, here, func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
-			q := proto.CloneOf(q)
-			q.Site = string(site)
-			answer, err := listAt(ctx, s, site, peer.ListDesktops, q)
-			return answer.GetDesktops(), err
-		})
+	return list(ctx, s, sites, here, func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
+		q := proto.CloneOf(q)
+		q.Site = string(site)
+		answer, err := listAt(ctx, s, site, peer.ListDesktops, q)
+		return answer.GetDesktops(), err
 	})
 }
 
@@ -65,16 +72,19 @@ func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
 	return slices.CompactFunc(desktops, func(a, b *apiv1.Desktop) bool { return a.GetName() == b.GetName() })
 }
 
-func (s *server) residents(ctx context.Context, user string, withDeleted bool) ([]*apiv1.Desktop, error) {
-	if user != "" { // tokens are given out by this list, so it must have the latest changes
+func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
+	if q.GetUser() != "" { // tokens are given out by this list, so it must have the latest changes
 		if err := s.catchUp(ctx); err != nil {
 			return nil, err
 		}
 	}
+	matches := func(wanted, name string) bool {
+		return wanted == "" || wanted == name || q.GetAnyCase() && strings.EqualFold(wanted, name)
+	}
 	var views []view
 	err := s.read(func(state *ledger.State) {
 		for _, d := range state.Desktops {
-			if (d.InUse() || withDeleted && d.Presence == ledger.Resident) && (user == "" || d.User == user) {
+			if (d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident) && matches(q.GetUser(), d.User) && matches(q.GetName(), d.Name) {
 				views = append(views, s.viewOf(state, d))
 			}
 		}

@@ -71,6 +71,9 @@ func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRe
 	if err != nil {
 		return err
 	}
+	if err := s.checkNewDesktop(ctx, q); err != nil {
+		return err
+	}
 	name := q.GetName()
 	if err := s.apply(ctx, ledger.Create{Name: name, Spec: spec}, name); err != nil {
 		return err

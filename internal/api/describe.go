@@ -82,7 +82,8 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	}
 	moves := v.LatestMoves()
 	for i := range moves {
-		d.Moves = append(d.Moves, v.describeMove(&moves[i], p))
+		m := v.describeMove(&moves[i], p)
+		m.By, d.Moves = moves[i].By, append(d.Moves, m)
 	}
 	for _, s := range v.Stalls {
 		d.Stalls = append(d.Stalls, describeStall(s))

@@ -42,6 +42,11 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 func forCaller(ctx context.Context, d *apiv1.Desktop) *apiv1.Desktop {
 	if d != nil && callerOf(ctx).isUser() {
 		d.Tokens, d.Pin = nil, anonymous(d.GetPin())
+		for _, m := range d.GetMoves() {
+			if !m.GetByUser() || m.GetBy() != d.GetUser() {
+				m.By = ""
+			}
+		}
 	}
 	return d
 }

@@ -7,8 +7,10 @@ import (
 	"syscall"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -49,7 +51,6 @@ var codes = []struct {
 	{pki.ErrRevoked, connect.CodeUnauthenticated},
 	{machine.ErrDiskInUse, connect.CodeFailedPrecondition},
 	{image.ErrWrongParent, connect.CodeInvalidArgument},
-	{site.ErrUnreachable, connect.CodeUnavailable},
 	{ledger.ErrNotHere, connect.CodeUnavailable},
 	{ledger.ErrBusy, connect.CodeUnavailable},
 	{ledger.ErrStale, connect.CodeUnavailable},
@@ -79,11 +80,10 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	if limit, ok := errors.AsType[*ledger.LimitError](err); ok {
-		refusal := connect.NewError(connect.CodeResourceExhausted, err)
-		if wait, err := connect.NewErrorDetail(durationpb.New(limit.Wait)); err == nil {
-			refusal.AddDetail(wait)
-		}
-		return refusal
+		return detailed(connect.CodeResourceExhausted, err, durationpb.New(limit.Wait))
+	}
+	if errors.Is(err, site.ErrUnreachable) {
+		return detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent))
 	}
 	for _, c := range codes {
 		if errors.Is(err, c.err) {
@@ -91,6 +91,14 @@ func coded(err error) error {
 		}
 	}
 	return err
+}
+
+func detailed(code connect.Code, err error, detail proto.Message) error {
+	failure := connect.NewError(code, err)
+	if d, err := connect.NewErrorDetail(detail); err == nil {
+		failure.AddDetail(d)
+	}
+	return failure
 }
 
 // passing is coded for an operation whose unlisted failures may pass by themselves.

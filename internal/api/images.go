@@ -79,6 +79,11 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	}
 	defer s.Depot.Hold(layers...)()
 	fetch := callerOf(ctx).fetch
+	if !fetch {
+		if err := s.checkNewImage(ctx, q.GetName()); err != nil {
+			return nil, err
+		}
+	}
 	stack, err := s.Depot.Open(layers)
 	if err != nil || fetch {
 		if stack, err = s.Depot.Image(ctx, layers); err != nil {

@@ -38,6 +38,9 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if size == 0 || size > maxDisk {
 		return nil, invalid("an image has 1 to %d bytes, not %d", maxDisk, size)
 	}
+	if err := s.checkNewImage(ctx, name); err != nil {
+		return nil, err
+	}
 	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size}
 	parent, err := s.parent(ctx, header.GetParent(), stack.Size)
 	if err != nil {

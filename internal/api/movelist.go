@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -174,7 +175,7 @@ func (s *server) wanted(q *apiv1.ListMovesRequest, m ledger.MoveRecord) bool {
 }
 
 // admits reports whether a request's field lets a value through. An empty field lets any.
-func admits(field, value string) bool { return field == "" || field == value }
+func admits(field, value string) bool { return field == "" || strings.EqualFold(field, value) }
 
 // between is admits for a span of time.
 func between(since, until *timestamppb.Timestamp, t time.Time) bool {

@@ -53,6 +53,11 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		later, _ := s.listDesktops(ctx, reached, q.GetUser())
 		tokens = slices.DeleteFunc(tokensOf(append(desktops, later...)), other)
 	}
+	if all && len(tokens) == 0 {
+		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
+			return nil, err
+		}
+	}
 	if all {
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
 			t.State, record.TokenIds = apiv1.TokenState_TOKEN_STATE_REVOKED, append(record.TokenIds, t.GetId())
@@ -109,7 +114,7 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	if !s.allCaughtUp(ctx, q.GetUser()) {
 		answer.LeaseLeft = durationpb.New(time.Until(leasesEnd))
 	}
-	answer.Desktops, err = s.residents(ctx, q.GetUser(), false)
+	answer.Desktops, err = s.residents(ctx, &apiv1.ListDesktopsRequest{User: q.GetUser()})
 	return answer, err
 }
 

@@ -94,6 +94,11 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 		return nil, err
 	}
 	desktops, unreachable := s.listDesktops(ctx, s.sites(), q.GetUser())
+	if len(desktops) == 0 {
+		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
+			return nil, err
+		}
+	}
 	return &apiv1.ListTokensResponse{Tokens: tokensOf(desktops), UnreachableSites: unreachable}, nil
 }
 

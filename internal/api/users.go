@@ -24,6 +24,9 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {
+		if err := errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())); err != nil {
+			return nil, err
+		}
 		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q))
 		return &apiv1.AssignDesktopResponse{Desktop: d}, err
 	})

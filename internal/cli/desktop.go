@@ -103,6 +103,14 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 	show.Table(w, rows)
 }
 
+// describeAsker names who asked for a move, as far as that is known.
+func describeAsker(m *apiv1.Move) string {
+	if m.GetByUser() {
+		return strings.TrimSpace("user " + m.GetBy())
+	}
+	return cmp.Or(m.GetBy(), "an operator")
+}
+
 func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	facts := [][]string{
 		{"name", d.GetName()},
@@ -127,7 +135,7 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	moves := [][]string{{"MOVE", "REQUESTED", "BY", "FROM", "TO", "STATE", "FREEZE", "SENT", "REASON"}}
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
-			m.GetId(), show.Time(m.GetRequested()), either(m.GetByUser(), "user", "operator"), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
+			m.GetId(), show.Time(m.GetRequested()), describeAsker(m), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
 			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m)),
 		})
 	}

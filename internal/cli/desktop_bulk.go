@@ -4,22 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/sheet"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 )
-
-// callsAtOnce bounds a command that makes a call for each of many desktops.
-const callsAtOnce = 16
 
 func newDesktopBulkCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -68,33 +61,12 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 			printSteps(cmd.OutOrStdout(), steps)
 			return nil
 		}
-		return runSteps(cmd, api, steps)
+		jobs := make([]rowJob, len(steps))
+		for i, s := range steps {
+			jobs[i] = rowJob{s.Row, s.Name, s.effect(), func() error { return s.apply(cmd.Context(), api) }}
+		}
+		return runRows(cmd, jobs, created, updated, unchanged)
 	})
-}
-
-func ignoreFlag(cmd *cobra.Command) *[]string {
-	return cmd.Flags().StringArray("ignore", nil, "the `HEADING` of a column to pass over; may be given more than once")
-}
-
-func readSheet(cmd *cobra.Command, path string, options sheet.Options) ([]sheet.Row, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	rows, err := sheet.Read(f, options)
-	if err != nil {
-		return nil, refuseSheet(cmd, path, err)
-	}
-	return rows, nil
-}
-
-// refuseSheet prints each of a sheet's faults on a line of its own.
-func refuseSheet(cmd *cobra.Command, path string, faults error) error {
-	for fault := range strings.SplitSeq(faults.Error(), "\n") {
-		show.Line(cmd.ErrOrStderr(), "%s: %s", path, fault)
-	}
-	return exitf(exitRefused, "nothing was changed")
 }
 
 func printSteps(w io.Writer, steps []step) {
@@ -109,32 +81,4 @@ func printSteps(w io.Writer, steps []step) {
 		})
 	}
 	show.Table(w, table)
-}
-
-// runSteps goes on past a row that fails, and returns the first such error.
-func runSteps(cmd *cobra.Command, api *client.Client, steps []step) error {
-	var mu sync.Mutex // guards the output and done
-	done := map[string]int{}
-	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
-	for _, s := range steps {
-		calls.Go(func() error {
-			err := s.apply(cmd.Context(), api)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				done[s.effect()]++
-				show.Line(cmd.OutOrStdout(), "%s is %s", s.Name, s.effect())
-			} else if err = s.Errorf("%w", err); cmd.Context().Err() == nil {
-				show.Line(cmd.ErrOrStderr(), "%v", err)
-			}
-			return err
-		})
-	}
-	err := calls.Wait()
-	show.Line(cmd.OutOrStdout(), "%d created, %d updated, %d unchanged", done[created], done[updated], done[unchanged])
-	if err != nil {
-		return fmt.Errorf("%d of %d rows are left for another run, such as %w", len(steps)-done[created]-done[updated]-done[unchanged], len(steps), err)
-	}
-	return nil
 }

@@ -77,6 +77,10 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 	for _, row := range rows {
 		row.Name, row.Home, row.Work = spell(v.desktopNames, row.Name), spell(v.siteNames, row.Home), spell(v.siteNames, row.Work)
 		row.User, row.Image = spell(v.userNames, row.User), spell(v.imageNames, cmp.Or(row.Image, image))
+		if twin := cmp.Or(v.desktopNames.twin(row.Name), v.userNames.twin(row.User)); twin != "" {
+			faults = append(faults, row.Errorf("the cluster has %s in several letter cases: spell it as one of them", twin))
+			continue
+		}
 		v.userNames.add(row.User) // so a new user's first spelling holds for their other rows
 		s := step{Row: row, existing: v.desktops[row.Name]}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
@@ -168,6 +172,7 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	case effect == created:
 		_, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
+			NamesChecked: true,
 		})
 	case s.User != "" && halfMade(s.existing):
 		_, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,14 +28,23 @@ func newDesktopReadyCommand() *cobra.Command {
 One is ready if nothing would keep it from moving now, and that site holds a standby that lacked at most
 --within when the two were last compared, in the last 15 minutes. Each standby's keeper is asked whether it
 still holds what was compared. Only desktops from 'desktop bulk-create' have a commute. The exit code is 1 unless all are ready.`,
-		Example: `  driftdesk desktop ready --site harbor
-  driftdesk desktop ready --json | jq -r '.trips[] | select(.ready | not).desktop'`,
+		Example: `  driftdesk desktop ready --summary
+  driftdesk desktop ready --to downtown --not-ready
+  driftdesk desktop ready --not-ready --json | jq -r '.trips[].desktop'`,
 		Args: takes(),
 	}
 	site, user, output := siteFilter(cmd), userFilter(cmd), jsonFlag(cmd)
+	next := cmd.Flags().String("to", "", "only those whose next trip is to this `SITE`")
+	unreadyOnly := cmd.Flags().Bool("not-ready", false, "list only the desktops that are not ready")
+	summaryOnly := cmd.Flags().Bool("summary", false, "print only the counts for each site")
 	var within config.Size
 	cmd.Flags().TextVar(&within, "within", config.Size(64<<20), "the `SIZE` that a ready standby may lack, before encoding")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
+		if *next != "" { // a mistyped site must not read as one to which nobody is late
+			if _, err := api.ListImages(cmd.Context(), &apiv1.ListImagesRequest{Site: *next}); err != nil {
+				return err
+			}
+		}
 		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user})
 		if err != nil {
 			return err
@@ -44,13 +54,17 @@ still holds what was compared. Only desktops from 'desktop bulk-create' have a c
 		calls.SetLimit(callsAtOnce)
 		for _, d := range list.GetDesktops() {
 			to := either(d.GetSite() == d.GetHomeSite(), d.GetWorkSite(), d.GetHomeSite())
-			if to == "" || to == d.GetSite() {
+			if to == "" || to == d.GetSite() || *next != "" && to != *next {
 				continue
 			}
 			trip := &apiv1.Readiness_Trip{Desktop: d.GetName(), From: d.GetSite()}
 			all.Trips = append(all.Trips, trip)
 			calls.Go(func() error {
-				trip.Standby = standbyAt(cmd.Context(), api, d.GetName(), to)
+				if slices.Contains(all.GetUnreachableSites(), to) { // and would be waited for again, for each desktop
+					trip.Standby = &apiv1.Standby{Site: to, Error: "no answer from " + to}
+				} else {
+					trip.Standby = standbyAt(cmd.Context(), api, d.GetName(), to)
+				}
 				trip.Reason = whyUnready(trip.GetStandby(), within)
 				trip.Ready = trip.GetReason() == ""
 				return cmd.Context().Err()
@@ -66,7 +80,16 @@ still holds what was compared. Only desktops from 'desktop bulk-create' have a c
 				err = exitf(exitFailed, "%d of %d desktops are not ready", unready, len(all.GetTrips()))
 			}
 		}
-		return cmp.Or(output(all, func(w io.Writer) { printTrips(w, all.GetTrips()) }), incomplete(all.GetUnreachableSites()), err)
+		all.Sites = summarize(all.GetTrips())
+		all.Trips = slices.DeleteFunc(all.GetTrips(), func(t *apiv1.Readiness_Trip) bool { return *summaryOnly || *unreadyOnly && t.GetReady() })
+		return cmp.Or(output(all, func(w io.Writer) {
+			if *summaryOnly {
+				show.Table(w, summaryRows(all.GetSites()))
+			} else {
+				printTrips(w, all.GetTrips())
+				show.Section(w, summaryRows(all.GetSites()))
+			}
+		}), incomplete(all.GetUnreachableSites()), err)
 	})
 }
 

@@ -7,12 +7,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
@@ -27,11 +30,24 @@ func remote(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client,
 		if err != nil {
 			return err
 		}
-		api := client.New(settings, client.WithPatience(*patience))
+		var told sync.Once
+		api := client.New(settings, client.WithPatience(*patience), client.OnSilentSite(func(err error) bool {
+			if onlyAsks(cmd) && !cmd.Flags().Changed("retry-for") {
+				return false
+			}
+			told.Do(func() { show.Line(cmd.ErrOrStderr(), "%s; trying again for %v", client.Message(err), *patience) })
+			return true
+		}))
 		defer api.Close()
 		return run(cmd, api, args)
 	}
 	return cmd
+}
+
+// onlyAsks reports whether a command changes nothing. For such a one, that a site is silent is an answer, and not worth waiting out.
+func onlyAsks(cmd *cobra.Command) bool {
+	dryRun, _ := cmd.Flags().GetBool("dry-run") // false without the flag
+	return dryRun || slices.Contains([]string{"show", "list", "ready", "export"}, cmd.Name())
 }
 
 func patienceFlag(cmd *cobra.Command) *time.Duration {

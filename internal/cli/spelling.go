@@ -22,3 +22,6 @@ func (s spelling) of(typed string) string {
 	}
 	return typed
 }
+
+// twin returns a known name that differs from this one only in letter case, or "".
+func (s spelling) twin(name string) string { return cluster.Twin(name, s[cluster.Fold(name)]) }

@@ -23,7 +23,7 @@ func suggest(err error, typed string, known []string) error {
 	var nearest []string
 	least := min(len(strings.TrimLeft(typed, "-"))/2, 2)
 	for _, word := range known {
-		switch d := levenshtein.ComputeDistance(strings.ToLower(typed), word); {
+		switch d := levenshtein.ComputeDistance(strings.ToLower(typed), strings.ToLower(word)); {
 		case d < least:
 			nearest, least = []string{word}, d
 		case d == least && len(nearest) < maxSuggestions:

@@ -19,7 +19,7 @@ const defaultTokenLife = 30 * 24 * time.Hour
 
 func newTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke users' tokens"}
-	cmd.AddCommand(newTokenIssueCommand(), newTokenListCommand(), newTokenRevokeCommand())
+	cmd.AddCommand(newTokenIssueCommand(), newTokenBulkCommand(), newTokenListCommand(), newTokenRevokeCommand())
 	return cmd
 }
 
@@ -37,8 +37,8 @@ The file is all that 'driftdesk connect' needs. It holds the only copy of the to
 	life := lifeFlag(cmd, defaultTokenLife, "how long the token lasts, up to a year")
 	write := clientOutFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		if *life < time.Second {
-			return exitf(exitUsage, "--for must be a second or more")
+		if err := checkTokenLife(*life); err != nil {
+			return err
 		}
 		var answer *apiv1.IssueTokenResponse
 		report, err := write(func() (settings config.Client, err error) {
@@ -55,6 +55,13 @@ The file is all that 'driftdesk connect' needs. It holds the only copy of the to
 		}
 		return nil
 	})
+}
+
+func checkTokenLife(life time.Duration) error {
+	if life < time.Second {
+		return exitf(exitUsage, "--for must be a second or more")
+	}
+	return nil
 }
 
 func newTokenListCommand() *cobra.Command {

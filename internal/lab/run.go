@@ -119,6 +119,7 @@ func (r *run) boot(ctx context.Context, d *desktop) error {
 	}
 	if _, err := ask(ctx, r, d.where, api.CreateDesktop, &apiv1.CreateDesktopRequest{
 		RequestId: rand.Text(), Name: d.ID, Site: string(d.Home), Image: d.base.name(), MemoryBytes: uint64(d.Profile.MemoryBytes()), User: d.userName(),
+		NamesChecked: true,
 	}); err != nil {
 		return err
 	}

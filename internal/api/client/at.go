@@ -25,7 +25,7 @@ func (c *Client) At(ctx context.Context, target string) (pinned *Client, node cl
 			}
 		}
 		if err == nil {
-			pinned, node = newClient(route{c.route.transport, c.route.token, []string{found.address}}, c.patience), found.node
+			pinned, node = c.through(route{c.route.transport, c.route.token, []string{found.address}}), found.node
 		}
 		return err
 	})
@@ -60,7 +60,7 @@ func (c *Client) Near(ctx context.Context, desktop string) *Client {
 	}
 	near := c.route
 	near.addresses = append([]string{host.address}, slices.DeleteFunc(slices.Clone(near.addresses), func(a string) bool { return a == host.address })...)
-	return newClient(near, c.patience)
+	return c.through(near)
 }
 
 // A sighting is the name in the certificate at an address.

@@ -33,14 +33,16 @@ const maxResponse = 512 << 20
 // It binds each [Order] before it first sends that.
 type Client struct {
 	apiv1.DriftdeskServiceClient
-	route    route
-	patience time.Duration
-	via      map[string]string // for the client files that it makes
+	route     route
+	patience  time.Duration
+	onSilence func(error) bool  // may be nil
+	via       map[string]string // for the client files that it makes
 }
 
 type options struct {
-	dialer   Dialer
-	patience time.Duration
+	dialer    Dialer
+	patience  time.Duration
+	onSilence func(error) bool
 }
 
 // An Option changes what New makes.
@@ -52,6 +54,9 @@ func WithDialer(d Dialer) Option { return func(o *options) { o.dialer = d } }
 // WithPatience replaces DefaultPatience. With zero, no call is repeated.
 func WithPatience(d time.Duration) Option { return func(o *options) { o.patience = d } }
 
+// OnSilentSite has f told of each failure that is due to a whole site's silence. Unless it returns true, the call is not repeated.
+func OnSilentSite(f func(error) (repeat bool)) Option { return func(o *options) { o.onSilence = f } }
+
 // New returns a Client with a Transport of its own. It connects on its first call.
 func New(c config.Client, opts ...Option) *Client {
 	o := options{dialer: c.Dial, patience: DefaultPatience}
@@ -59,7 +64,7 @@ func New(c config.Client, opts ...Option) *Client {
 		opt(&o)
 	}
 	made := newClient(route{NewTransport(c.Authority, o.dialer), c.Token, c.API}, o.patience)
-	made.via = c.Via
+	made.via, made.onSilence = c.Via, o.onSilence
 	return made
 }
 
@@ -76,6 +81,13 @@ func newClient(r route, patience time.Duration) *Client {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary)),
 	)
 	return c
+}
+
+// through returns a Client like this one, with other addresses.
+func (c *Client) through(r route) *Client {
+	other := newClient(r, c.patience)
+	other.via, other.onSilence = c.via, c.onSilence
+	return other
 }
 
 // RoundTrip sends any request to a node, once, with the Client's token. The request's own host is ignored.
@@ -107,6 +119,19 @@ func Message(err error) string {
 	return err.Error()
 }
 
+// detail returns the first of an error's details that has the given type.
+func detail[Detail any](err error) (found Detail, ok bool) {
+	if e, isAnswer := errors.AsType[*connect.Error](err); isAnswer {
+		for _, d := range e.Details() {
+			value, _ := d.Value() // nil for a detail of an unknown type
+			if found, ok = value.(Detail); ok {
+				break
+			}
+		}
+	}
+	return found, ok
+}
+
 // NewID returns a random ID for a request, by which the cluster knows its repeats.
 func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 
@@ -135,6 +160,9 @@ func (c *Client) repeat(ctx context.Context, attempt func(progressed func()) err
 		}
 		failing := time.Since(failingSince)
 		if failing >= c.patience {
+			return err
+		}
+		if _, silent := detail[*apiv1.SiteSilent](err); silent && c.onSilence != nil && !c.onSilence(err) {
 			return err
 		}
 		if clock.Sleep(ctx, min(max(failing/2, minDelay), maxDelay)) != nil {

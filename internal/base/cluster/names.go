@@ -4,6 +4,7 @@ package cluster
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -54,3 +55,12 @@ func CheckUser(name string) error {
 
 // Fold returns the form that two names share if they differ only in letter case.
 func Fold(name string) string { return strings.ToLower(name) }
+
+// Twin returns a known name that differs from this one only in letter case, or "". A name that is itself known has no twin.
+func Twin[Name ~string](name Name, known []Name) Name {
+	i := slices.IndexFunc(known, func(other Name) bool { return strings.EqualFold(string(name), string(other)) })
+	if i < 0 || slices.Contains(known, name) {
+		return ""
+	}
+	return known[i]
+}

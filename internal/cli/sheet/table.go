@@ -69,7 +69,7 @@ func readTable(r io.Reader, required []Column) (*table, error) {
 			return &t, nil
 		case err != nil:
 			return nil, err
-		case !slices.Equal(next.cells, t.header.cells): // as where two files have been joined
+		case len(next.cells) == 1 || !slices.Equal(next.cells, t.header.cells): // the header comes again where two files have been joined
 			t.records = append(t.records, next)
 		}
 	}

@@ -151,7 +151,7 @@ func (c Evacuate) apply(t *txn) error {
 				d.Moves = d.Moves[:len(d.Moves)-1]
 			}
 			step.move.ID, step.move.From, step.move.Requested = c.MoveID, t.Site, t.now
-			d.begin(step.move)
+			t.begin(d, step.move)
 			_ = t.forgetMoves(d) // a drain's move is not refused for others' requests
 		}
 		return nil

@@ -62,7 +62,7 @@ type Move struct {
 	ID        string
 	From, To  cluster.Site
 	ToNode    cluster.Node `cbor:",omitempty"`
-	By        string       `cbor:",omitempty"` // who asked; only the latest move keeps it
+	By        string       `cbor:",omitempty"` // who asked; before askersSince, only the latest move keeps it
 	ByUser    bool         `cbor:",omitempty"`
 	Drain     int          `cbor:",omitempty"` // which of a drain's tries it is, from 1
 	Outcome   Outcome
@@ -159,7 +159,7 @@ func (c RequestMove) apply(t *txn) error {
 			return err
 		}
 		d.end(t.now, Superseded, "a later request sent it to "+string(c.To))
-		d.begin(c.move(t))
+		t.begin(d, c.move(t))
 		d.skipIfThere(t.now)
 		return t.forgetMoves(d)
 	})
@@ -181,7 +181,7 @@ func (c lateMove) apply(t *txn) error {
 			return err
 		}
 		m := RequestMove(c).move(t)
-		m.By, m.Outcome, m.Reason, m.Ended = "", Superseded, "a later order reached the desktop first", t.now
+		m.Outcome, m.Reason, m.Ended = Superseded, "a later order reached the desktop first", t.now
 		d.Moves = slices.Insert(d.Moves, max(len(d.Moves)-1, 0), m)
 		t.noteEnd(d, &m, t.actor)
 		return t.forgetMoves(d)
@@ -207,10 +207,16 @@ func (t *txn) targets(d *Desktop, node cluster.Node) error {
 	return t.hosts(node)
 }
 
+// askersSince is the version from which every move keeps who asked for it.
+const askersSince = 2
+
 // begin adds a move. None may be pending.
-func (h *History) begin(m Move) {
+func (t *txn) begin(d *Desktop, m Move) {
+	h := &d.History
 	if last := h.Move(""); last != nil {
-		last.By = ""
+		if t.Version < askersSince {
+			last.By = ""
+		}
 		r := &last.Report
 		r.Source, r.Destination, r.FromReplicas, r.ToReplicas = Checksums{}, Checksums{}, nil, nil
 	}

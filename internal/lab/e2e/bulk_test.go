@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,8 +33,12 @@ func TestDesktopsFromASheetGetReadyForTheirCommutes(t *testing.T) {
 	w.copyAhead(false, north)
 	require.Contains(t, w.must(create(good)...), "2 created, 0 updated, 0 unchanged")
 	require.Contains(t, w.fails(failed, "desktop", "ready"), "2 of 2 desktops are not ready")
+	require.Regexp(t, `^NEXT SITE.*\nwest +1 +0 +1 .*no standby \(1\)\n$`, w.on(desk).run("desktop", "ready", "--summary", "--to", "west").stdout)
+	require.Regexp(t, `ann +north +south +no`, w.on(desk).run("desktop", "ready", "--not-ready").stdout)
 	w.copyAhead(true, north)
 	ready(`ann +north +south +yes.*\nbob +north +west +yes`)
+
+	require.NotContains(t, w.on(desk).run("desktop", "ready", "--not-ready").stdout, "yes")
 
 	w.must("move", "ann", "south")
 	ready(`ann +south +north +yes`)
@@ -59,4 +65,39 @@ func TestDesktopsFromASheetGetReadyForTheirCommutes(t *testing.T) {
 	ready(`bob +north +south +yes`)
 	w.must("desktop", "assign", "ann", "--user", "")
 	require.Contains(t, w.fails(refused, create(good)...), "line 2: desktop ann exists, and is not user ann's")
+}
+
+func TestTokensAreIssuedForAWholeSheet(t *testing.T) {
+	w := onLoopback(t)
+	const rows = "Desktop,Username,Home,Work\na1,ann@example.org,north,south\na2,Ann@example.org,north,south\nb,bob,north,north\nspare,,north,north\n"
+	file, folder := w.write("staff.csv", []byte(rows)), filepath.Join(w.dir, "tokens")
+	issue := []string{"token", "bulk-issue", file, "--out", folder}
+	require.Contains(t, w.fails(refused, issue...), "line 4: user bob has no desktop")
+	w.must("desktop", "bulk-create", file, "--image", "base", "--memory", "1MiB", "--workload", "off")
+	require.Regexp(t, `ann@example.org +a1 a2 .* issued`, w.must(append(issue, "--dry-run")...))
+	require.NoDirExists(t, folder)
+
+	require.Contains(t, w.must(issue...), "2 issued, 0 unchanged")
+	anns := filepath.Join(folder, "ann@example.org.toml")
+	info, err := os.Stat(anns)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+	w.must("desktop", "show", "a1", "--client", anns)
+	w.must("desktop", "show", "a2", "--client", anns)
+	w.fails(refused, "desktop", "show", "b", "--client", anns)
+	require.Contains(t, w.must(issue...), "0 issued, 2 unchanged")
+
+	w.must("token", "revoke", "bob")
+	require.Contains(t, w.fails(refused, issue...), "bob.toml exists, and does not open desktop b")
+
+	w.must("move", "a1", "south")
+	w.must("move", "a1", "north", "--client", anns)
+	require.Regexp(t, `admin +north +south.*\n.* user ann@example.org +south +north`, w.must("desktop", "show", "a1"))
+	require.NotContains(t, w.must("desktop", "show", "a1", "--client", anns), "admin")
+
+	w.hit(w.Kill, w.Nodes(north)...)
+	w.eventually(func(c *assert.CollectT) {
+		result := w.on("south/1").run("desktop", "show", "a1")
+		assert.Regexp(c, "^driftdesk: .*site north.* cannot be reached\n$", result.stderr)
+	})
 }

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,6 +115,14 @@ func (v *View) checkFree(node cluster.Node) error {
 	if _, ok := v.Members[node]; ok {
 		return fmt.Errorf("the name %s %w: a node has joined under it", node, ErrTaken)
 	}
+	nodes := slices.Collect(maps.Keys(v.Members))
+	var sites []cluster.Site
+	for _, other := range nodes {
+		sites = append(sites, other.Site())
+	}
+	if twin := cmp.Or(string(cluster.Twin(node.Site(), sites)), string(cluster.Twin(node, nodes))); twin != "" {
+		return fmt.Errorf("the name %s %w: there is %s, in another letter case", node, ErrTaken, twin)
+	}
 	return nil
 }
 
@@ -162,7 +172,7 @@ func (v *View) checkDistinct(c cluster.Contact) error {
 			return fmt.Errorf("the datagram key %w: it is that of %s, so delete this machine's old keys", ErrTaken, node)
 		}
 		for _, address := range []string{c.Address, c.API} {
-			if (address == m.Address || address == m.API) && !v.Removed(node) {
+			if (strings.EqualFold(address, m.Address) || strings.EqualFold(address, m.API)) && !v.Removed(node) {
 				return fmt.Errorf("the address %s %w: %s has it", address, ErrTaken, node)
 			}
 		}
@@ -206,6 +216,13 @@ func (s Signer) Issue(o pki.Operator, by string) (token string, c Credential, er
 	return token, c, s.change(func(v *View) ([]fact, error) {
 		if _, ok := v.Credentials[c.ID]; ok {
 			return nil, nil
+		}
+		var operators []string
+		for _, other := range v.Credentials {
+			operators = append(operators, other.Operator)
+		}
+		if twin := cluster.Twin(o.Name, operators); twin != "" {
+			return nil, fmt.Errorf("the name %s %w: there is operator %s, in another letter case", o.Name, ErrTaken, twin)
 		}
 		return []fact{issued{c}}, nil
 	})

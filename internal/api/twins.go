@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Names are exact, since stored data may have alice and Alice as two people. But nobody means that, so a new name is
+// refused if it has a twin: one in use that differs only in letter case. No promise rests on this, so a site has only so long to answer.
+const twinsWithin = time.Second
+
+func errIfTwin(kind, name, twin string) error {
+	if twin == "" {
+		return nil
+	}
+	return errorf(connect.CodeAlreadyExists, "%s %s differs only in letter case from %s, which exists: use that spelling, or another name", kind, name, twin)
+}
+
+// checkNewDesktop refuses a desktop whose name, or whose user's, has a twin.
+func (s *server) checkNewDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) error {
+	if q.GetNamesChecked() {
+		return nil
+	}
+	var checks errgroup.Group
+	checks.Go(func() error { return errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())) })
+	checks.Go(func() error {
+		like := s.listAlike(ctx, &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true})
+		return errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName)))
+	})
+	return checks.Wait()
+}
+
+func (s *server) checkNewImage(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
+	defer cancel()
+	images, _ := list(ctx, s, s.sites(), s.images, s.imagesAt)
+	return errIfTwin("image", name, cluster.Twin(name, each(images, (*apiv1.Image).GetName)))
+}
+
+// twinUser returns the user who was probably meant by a name that no desktop has, or "".
+func (s *server) twinUser(ctx context.Context, user string) string {
+	if user == "" {
+		return ""
+	}
+	return cluster.Twin(user, each(s.listAlike(ctx, &apiv1.ListDesktopsRequest{User: user}), (*apiv1.Desktop).GetUser))
+}
+
+// errIfMisspelt explains an empty answer about a user, if the cause is the name's letter case.
+// A call that another node has passed on is one site's part of an answer, and may well be empty.
+func (s *server) errIfMisspelt(ctx context.Context, user string) error {
+	if len(callerOf(ctx).via) > 0 {
+		return nil
+	}
+	if twin := s.twinUser(ctx, user); twin != "" {
+		return errorf(connect.CodeNotFound, "there is no user %s, but there is %s: letter case matters", user, twin)
+	}
+	return nil
+}
+
+func (s *server) listAlike(ctx context.Context, q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
+	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
+	defer cancel()
+	q.AnyCase, q.NamesOnly = true, true
+	desktops, _ := s.listOnce(ctx, s.sites(), q)
+	return desktops
+}
+
+func each[T any](all []T, name func(T) string) []string {
+	names := make([]string, len(all))
+	for i, v := range all {
+		names[i] = name(v)
+	}
+	return names
+}

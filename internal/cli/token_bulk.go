@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/cli/sheet"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+func newTokenBulkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bulk-issue FILE --out FOLDER",
+		Short: "Write a client file for each user that a CSV file lists",
+		Long: `Write a client file, FOLDER/USER.toml, for each user that a CSV file lists.
+
+The file needs a user column, so the one for 'desktop bulk-create' will do. Nothing is issued unless the whole file is right.
+A user whose client file is in the folder already, and still works, is left alone. So the command may be run again, and to renew tokens, give a new folder.`,
+		Example: "  driftdesk token bulk-issue starters.csv --out tokens --for 90d",
+		Args:    takes("FILE"),
+	}
+	folder, ignore := requiredFlag(cmd, "out", "the `FOLDER` for the client files"), ignoreFlag(cmd)
+	life := lifeFlag(cmd, defaultTokenLife, "how long the tokens last, up to a year")
+	dryRun := cmd.Flags().Bool("dry-run", false, "check the file and say what would be done")
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		path := args[0]
+		if err := checkTokenLife(*life); err != nil {
+			return err
+		}
+		if *life > pki.MaxUserTokenLife { // or every row would be refused in turn
+			return exitf(exitUsage, "--for must be a year or less")
+		}
+		if *folder == "" || *folder == "-" {
+			return exitf(exitUsage, "--out must name a folder")
+		}
+		rows, err := readSheet(cmd, path, sheet.Options{Required: []sheet.Column{sheet.User}, OnlyRequired: true, Ignore: *ignore})
+		if err != nil {
+			return err
+		}
+		found, err := takeInventory(cmd.Context(), api)
+		if err != nil {
+			return fmt.Errorf("cannot check %s: %w", path, err)
+		}
+		grants, err := found.planTokens(rows, *folder, func(row sheet.Row) {
+			show.Line(cmd.ErrOrStderr(), "%s: %v", path, row.Errorf("there is no user, so no token"))
+		})
+		if err != nil {
+			return refuseSheet(cmd, path, err)
+		}
+		if *dryRun {
+			table := [][]string{{"USER", "DESKTOPS", "FILE", "WOULD BE"}}
+			for _, g := range grants {
+				table = append(table, []string{g.User, strings.Join(g.desktops, " "), g.path, g.effect()})
+			}
+			show.Table(cmd.OutOrStdout(), table)
+			return nil
+		}
+		if err := os.MkdirAll(*folder, 0o700); err != nil {
+			return err
+		}
+		jobs := make([]rowJob, len(grants))
+		for i, g := range grants {
+			jobs[i] = rowJob{g.Row, g.path, g.effect(), func() error {
+				if g.kept {
+					return nil
+				}
+				return createSecret(g.path, func(w io.Writer) error {
+					settings, _, err := api.NewTokenFor(cmd.Context(), g.User, *life, g.desktops)
+					if err != nil {
+						return err
+					}
+					return toml.NewEncoder(w).Encode(settings)
+				})
+			}}
+		}
+		return runRows(cmd, jobs, issued, unchanged)
+	})
+}
+
+const issued = "issued"
+
+// A grant is the token for one user, at the first row that names them.
+type grant struct {
+	sheet.Row
+	desktops []string
+	path     string
+	kept     bool // the file is there, and opens all those desktops
+}
+
+func (g grant) effect() string { return either(g.kept, unchanged, issued) }
+
+// planTokens returns a grant for each user, or else an error that joins one for each who cannot have theirs.
+func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(sheet.Row)) (grants []grant, err error) {
+	owned, planned := map[string][]*apiv1.Desktop{}, map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(v.desktops)) {
+		if d := v.desktops[name]; d.GetDeletion() == nil {
+			owned[d.GetUser()] = append(owned[d.GetUser()], d)
+		}
+	}
+	var faults []error
+	for _, row := range rows {
+		if row.User = v.userNames.of(row.User); row.User == "" {
+			nobody(row)
+		} else if !planned[row.User] {
+			planned[row.User] = true
+			g := grant{Row: row, path: filepath.Join(folder, row.User+".toml")}
+			if err := g.check(owned[row.User]); err != nil {
+				faults = append(faults, row.Errorf("%w", err))
+			}
+			grants = append(grants, g)
+		}
+	}
+	if len(grants) == 0 {
+		return nil, errors.New("no row names a user")
+	}
+	return grants, errors.Join(faults...)
+}
+
+// check fills in the rest of a grant, from its user's desktops and any file that an earlier run has left.
+func (g *grant) check(desktops []*apiv1.Desktop) error {
+	if len(desktops) == 0 {
+		return fmt.Errorf("user %s has no desktop: see 'desktop bulk-create' and 'desktop assign'", g.User)
+	}
+	settings, err := config.LoadClient(g.path)
+	g.kept = !errors.Is(err, fs.ErrNotExist)
+	id, _ := pki.IdentifyUserToken(settings.Token) // the ID of a file that cannot be read matches no token
+	for _, d := range desktops {
+		g.desktops = append(g.desktops, d.GetName())
+		live := slices.DeleteFunc(slices.Clone(d.GetTokens()), func(t *apiv1.Token) bool { return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE })
+		switch {
+		case g.kept && !slices.ContainsFunc(live, func(t *apiv1.Token) bool { return t.GetId() == id.String() }):
+			return fmt.Errorf("%s exists, and does not open desktop %s: delete it to issue a new token, or take the row out", g.path, d.GetName())
+		case !g.kept && len(live) >= ledger.MaxTokens:
+			return fmt.Errorf("desktop %s %w", d.GetName(), ledger.ErrTooManyTokens)
+		}
+	}
+	return nil
+}
