@@ -1,4 +1,4 @@
-// Command recorder boots a scripted Linux desktop under QEMU and records its memory writes as a trace.
+// Command recorder boots a scripted Linux desktop under QEMU and records its writes to memory and disk as a trace.
 package main
 
 import (
@@ -16,14 +16,23 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/tools/internal/office"
+
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
-var activities = []string{"idle", "office", "heavy"}
+const (
+	day       = "day"
+	dayMemory = 4 << 30
+)
+
+var activities = []string{"idle", "office", "heavy", day}
 
 type options struct {
 	work, mirror, activity string
 	length                 time.Duration
 	ticks                  []time.Duration
+	memory                 config.Size
+	seed                   uint
 	compress               bool
 }
 
@@ -41,7 +50,7 @@ func main() {
 }
 
 func parseOptions(args []string) (o options, err error) {
-	const usage = "usage: recorder [flags] WORK idle|office|heavy"
+	const usage = "usage: recorder [flags] WORK idle|office|heavy|day"
 	flags := flag.NewFlagSet("recorder", flag.ExitOnError)
 	flags.Usage = func() {
 		fmt.Fprintln(flags.Output(), usage)
@@ -49,13 +58,23 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	flags.StringVar(&o.mirror, "mirror", "", "the Debian mirror to build the image from (default: this machine's apt source)")
 	flags.DurationVar(&o.length, "length", time.Minute, "the desktop's running time to record")
-	flags.BoolVar(&o.compress, "z", false, "write steps.bin.zst instead of steps.bin")
+	flags.BoolVar(&o.compress, "z", false, "compress the steps with zstd")
+	flags.TextVar(&o.memory, "memory", config.Size(0), "the guest's memory (default 2GiB, and 4GiB for a day)")
+	flags.UintVar(&o.seed, "seed", 1, "decides what a day reads and does, and in which order")
 	ticks := flags.String("ticks", "100ms", "times between scans, separated by commas and repeated in a cycle")
 	if err := flags.Parse(args); err != nil {
 		return o, err
 	}
 	if o.activity = flags.Arg(1); flags.NArg() != 2 || !slices.Contains(activities, o.activity) {
 		return o, errors.New(usage)
+	}
+	if o.memory == 0 {
+		if o.memory = office.MemoryBytes; o.activity == day {
+			o.memory = dayMemory
+		}
+	}
+	if o.memory < 1<<30 || o.memory%(1<<20) != 0 {
+		return o, errors.New("-memory must be whole MiB, and at least 1GiB")
 	}
 	if o.length <= 0 {
 		return o, errors.New("-length must be more than 0")
@@ -74,6 +93,9 @@ func parseOptions(args []string) (o options, err error) {
 // run records in a scratch folder, which replaces the activity's trace only once it is complete.
 func run(ctx context.Context, o options) error {
 	final := filepath.Join(o.work, "trace", o.activity)
+	if o.activity == day {
+		final += fmt.Sprint("-", o.seed)
+	}
 	scratch := final + ".new"
 	if err := os.RemoveAll(scratch); err != nil {
 		return err

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,12 +15,19 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/trace"
 )
 
-func TestReplayingARecordingGivesTheLastMemory(t *testing.T) {
+func TestReplayingARecordingGivesTheLastMemoryAndDisk(t *testing.T) {
 	dir, ram := t.TempDir(), make([]byte, 10*page.Size)
 	ram[0] = 1
 	o, err := parseOptions([]string{"-z", "-length", "40ms", "-ticks", "10ms,20ms", dir, "idle"})
 	require.NoError(t, err)
-	require.NoError(t, record(ram, func(age time.Duration) (time.Duration, error) {
+	image := bytes.Repeat([]byte{1}, 4*page.Size)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, trace.BaseFile), image, 0o600))
+	disk, err := openDisk(filepath.Join(dir, trace.BaseFile))
+	require.NoError(t, err)
+	defer disk.image.Close()
+	require.NoError(t, disk.WriteAt(t.Context(), []byte("at boot"), page.Size-3))
+	require.NoError(t, record(ram, disk, func(age time.Duration) (time.Duration, error) {
+		require.NoError(t, disk.Zero(t.Context(), 3*page.Size, page.Size))
 		pageOf(ram, 9)[5]++
 		pageOf(ram, page.Number(age/(10*time.Millisecond)))[0] = 7
 		return 0, nil
@@ -39,6 +48,18 @@ func TestReplayingARecordingGivesTheLastMemory(t *testing.T) {
 	}
 	require.Equal(t, []int64{10, 10, 30, 30, 40, 40}, times)
 	require.True(t, bytes.Equal(ram, replayed))
+
+	times = nil
+	for s, err := range recorded.DiskSteps() {
+		require.NoError(t, err)
+		copy(pageOf(image, s.Page), s.Content)
+		times = append(times, s.At.Milliseconds())
+	}
+	require.Equal(t, []int64{0, 0, 10}, times)
+	last := make([]byte, len(image))
+	require.NoError(t, disk.ReadAt(t.Context(), last, 0))
+	require.True(t, bytes.Equal(image, last))
+	require.Equal(t, "\x01at boot\x01", string(last[page.Size-4:][:9]))
 }
 
 func TestBadOptionsAreRefused(t *testing.T) {

@@ -40,14 +40,27 @@ func Open(dir string) (*Trace, error) {
 		return nil, fmt.Errorf("%s has %d bytes, which is not the size of a memory", t.memory, size)
 	}
 	t.pages = page.Count(info.Size())
-	if _, err = os.Stat(t.steps); errors.Is(err, fs.ErrNotExist) {
-		t.steps += packedSuffix
-		_, err = os.Stat(t.steps)
-	}
-	if err != nil {
+	if t.steps, err = findSteps(t.steps); err != nil {
 		return nil, fmt.Errorf("open trace: %w", err)
 	}
 	return t, nil
+}
+
+func findSteps(path string) (_ string, err error) {
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		path += packedSuffix
+		_, err = os.Stat(path)
+	}
+	return path, err
+}
+
+// DiskSteps is Steps for the blocks of the disk. It yields none for a trace that did not record them.
+func (t *Trace) DiskSteps() iter.Seq2[Step, error] {
+	path, err := findSteps(filepath.Join(filepath.Dir(t.memory), diskFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return func(func(Step, error) bool) {}
+	}
+	return (&Trace{steps: path, pages: math.MaxUint32}).Steps(0)
 }
 
 // Pages returns the length of the desktop's memory.

@@ -6,8 +6,9 @@
 //	memory.0   its memory at the start, as a sparse file
 //	steps.bin  records in time order, little-endian:
 //	           milliseconds since the start u32 | page number u32 | 4096 bytes of new content
+//	disk.bin   optional: the same records for the disk's blocks. Those at time 0 are how it differed from base.raw at the start
 //
-// steps.bin.zst, one zstd stream, may take the place of steps.bin. Scenarios share this
+// steps.bin.zst, one zstd stream, may take the place of steps.bin, and so for disk.bin. Scenarios share this
 // format with other tools, so it has no header: another format would take another file name.
 package trace
 
@@ -25,6 +26,7 @@ const BaseFile = "base.raw"
 const (
 	memoryFile   = "memory.0"
 	stepsFile    = "steps.bin"
+	diskFile     = "disk.bin"
 	packedSuffix = ".zst"
 
 	headerSize = 8

@@ -33,7 +33,15 @@ func Create(dir string, memory []byte, compress bool) (*Writer, error) {
 	if err := writeSparse(filepath.Join(dir, memoryFile), memory); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, stepsFile)
+	return createSteps(filepath.Join(dir, stepsFile), len(memory)/page.Size, compress)
+}
+
+// CreateDisk starts the steps of a disk of so many blocks, in a trace's folder.
+func CreateDisk(dir string, blocks int, compress bool) (*Writer, error) {
+	return createSteps(filepath.Join(dir, diskFile), blocks, compress)
+}
+
+func createSteps(path string, pages int, compress bool) (*Writer, error) {
 	if compress {
 		path += packedSuffix
 	}
@@ -41,7 +49,7 @@ func Create(dir string, memory []byte, compress bool) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, pages: len(memory) / page.Size}
+	w := &Writer{file: file, pages: pages}
 	if !compress {
 		buffer := bufio.NewWriterSize(file, bufferSize)
 		w.out, w.finish = buffer, buffer.Flush

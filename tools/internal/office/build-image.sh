@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: build-image.sh WORK [MIRROR]    (as root)
 # Installs a Debian desktop as the bootable disk WORK/base.raw, unless that exists.
+# WORK/outside gets what the desktop downloads in the course of a day.
 # The mirror defaults to the machine's own apt source.
 set -euo pipefail
 work=$(realpath "${1:?usage: build-image.sh WORK [MIRROR]}")
@@ -14,7 +15,7 @@ mirror=${2:-$(apt-get indextargets --format '$(REPO_URI)' "Release: $suite" | se
 : "${mirror:?this machine has no apt source for Debian $suite: give a mirror}"
 inside() { unshare --mount --pid --fork --kill-child --mount-proc="$root/proc" "$@"; }
 
-rm -rf --one-file-system "$root" "$disk"
+rm -rf --one-file-system "$root" "$disk" "$work/outside"
 unshare --mount debootstrap --variant=minbase "$suite" "$root" "$mirror"
 printf '#!/bin/sh\nexit 101\n' >"$root/usr/sbin/policy-rc.d"
 chmod +x "$root/usr/sbin/policy-rc.d"
@@ -25,11 +26,13 @@ inside chroot "$root" sh -ec '
     linux-image-amd64 systemd systemd-sysv udev dbus dbus-x11 procps iproute2 zstd \
     xvfb openbox tint2 xdotool xterm x11-apps fonts-dejavu-core fonts-liberation2 \
     libreoffice-writer libreoffice-calc libreoffice-gtk3 hunspell-en-us firefox-esr \
-    python3.11-doc debian-handbook
+    python3.11-doc debian-handbook curl sudo gcc libc6-dev
   apt-get clean
   useradd -m -s /bin/bash user'
 
 install -D -t "$root/opt/guest" "$(dirname "$0")"/guest/*
+inside chroot "$root" /opt/guest/fetch-outside.sh
+mv "$root/outside" "$work"
 inside --net chroot "$root" /opt/guest/setup.sh
 
 # A boot partition from 1 MiB, and the root from 64 MiB.

@@ -30,6 +30,7 @@ pref("browser.shell.checkDefaultBrowser", false);
 pref("datareporting.policy.dataSubmissionEnabled", false);
 pref("browser.startup.homepage_override.mstone", "ignore");
 pref("security.sandbox.warn_unprivileged_namespaces", false);
+pref("media.autoplay.default", 0);
 pref("security.fileuri.strict_origin_policy", false);
 X
 cat >/etc/systemd/system/desktop.service <<'X'
@@ -45,6 +46,7 @@ TTYPath=/dev/ttyS1
 [Install]
 WantedBy=multi-user.target
 X
+echo 'user ALL=(ALL) NOPASSWD: ALL' >/etc/sudoers.d/user
 systemctl enable desktop.service
 echo '/dev/vda2 / ext4 defaults 0 0' >/etc/fstab
 echo desktop >/etc/hostname
