@@ -34,6 +34,7 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 		}
 		if e.Refusal == "" {
 			answer.Duration, answer.Freeze = durationpb.New(e.Time), durationpb.New(e.Freeze)
+			answer.Queued, answer.MovesAhead = durationpb.New(e.Queued), uint32(e.Place)
 		}
 		return answer, nil
 	})

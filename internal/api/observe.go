@@ -13,7 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -121,10 +121,10 @@ func nearest(moves []*apiv1.Move) []*apiv1.Move {
 	return moves[:min(len(moves), shownMoves)]
 }
 
-func describeLoad(l uplink.Load) *apiv1.LinkLoad {
+func describeLoad(l policy.Load) *apiv1.LinkLoad {
 	out := &apiv1.LinkLoad{
-		Capacity: uint64(l.Capacity), Moves: uint64(l.Classes[uplink.Move] + l.Classes[uplink.Cutover]),
-		CopyingAhead: uint64(l.Classes[uplink.Ahead]), Users: uint64(l.Classes[uplink.Users]), FromSites: map[string]uint64{},
+		Capacity: uint64(l.Capacity), Moves: uint64(l.Classes[policy.MoveClass] + l.Classes[policy.CutoverClass]),
+		CopyingAhead: uint64(l.Classes[policy.AheadClass]), Users: uint64(l.Classes[policy.UserClass]), FromSites: map[string]uint64{},
 	}
 	for site, rate := range l.From {
 		out.FromSites[string(site)] = uint64(rate)

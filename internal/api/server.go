@@ -26,12 +26,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -62,7 +63,7 @@ type Config struct {
 	Progress func(desktop string) (send.Progress, bool)
 
 	// DryRun forecasts a move of a desktop that this node hosts.
-	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (send.Estimate, error)
+	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (dryrun.Estimate, error)
 
 	// Lags returns how far behind the standbys are of a desktop that this node hosts.
 	Lags func(desktop string) map[cluster.Site]send.Lag
@@ -74,10 +75,10 @@ type Config struct {
 	UnsafeCopies func() int
 
 	// Load returns what the uplink carries, if this node schedules it.
-	Load func() (out, in uplink.Load, ok bool)
+	Load func() (out, in policy.Load, ok bool)
 
 	// Uplink returns the policy in force for this site's uplink.
-	Uplink func() uplink.Policy
+	Uplink func() policy.Uplink
 
 	// AttachDisk serves NBD on conn until it ends. It is called only on the desktop's host.
 	// The caller dials again after any error but a *connect.Error that refuses it.

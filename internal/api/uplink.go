@@ -8,7 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/config"
-	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*apiv1.SetUplinkResponse, error) {
@@ -25,6 +25,6 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 	if err := s.apply(ctx, ledger.SetUplink{Mbit: q.Mbit, CopyAhead: q.CopyAhead}, string(site)); err != nil {
 		return nil, err
 	}
-	policy := s.Uplink()
-	return &apiv1.SetUplinkResponse{Mbit: float64(policy.Rate) / uplink.Mbit, CopyAhead: policy.CopyAhead}, nil
+	set := s.Uplink()
+	return &apiv1.SetUplinkResponse{Mbit: float64(set.Rate) / policy.Mbit, CopyAhead: set.CopyAhead}, nil
 }

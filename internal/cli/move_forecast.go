@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,9 @@ func forecast(cmd *cobra.Command, api *client.Client, name, to string, output pr
 			[]string{"time", show.Duration(f.GetDuration())},
 			[]string{"freeze", show.Duration(f.GetFreeze())},
 		)
+		if f.GetMovesAhead() > 0 {
+			rows = append(rows, []string{"of which queued", fmt.Sprintf("%s, at place %d on the link", show.Duration(f.GetQueued()), f.GetMovesAhead()+1)})
+		}
 		if f.GetWait() != "" {
 			rows = append(rows, []string{"would wait", f.GetWait()})
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // Config says what both ends of a transfer work with.
@@ -34,6 +35,9 @@ type Config struct {
 	Shelf     *standby.Shelf
 	Machines  *machine.Pool
 	Log       *slog.Logger
+
+	// Scale speeds up the user's day, in the lab.
+	Scale policy.Scale
 
 	// Express carries a message to another node's Receiver.Express, paced and with parity.
 	Express func(ctx context.Context, to cluster.Node, payload []byte, pacing wan.Pacing) error

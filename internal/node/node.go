@@ -35,8 +35,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/receive"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -44,6 +46,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
+	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/reserve"
 )
@@ -154,9 +157,11 @@ func (n *node) run(ctx context.Context) error {
 
 	transfers := move.Config{
 		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Log: n.log,
-		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking,
+		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale),
 	}
-	n.mover = send.NewMover(transfers)
+	streams := session.NewStreams(transfers)
+	defer streams.Close()
+	n.mover = send.NewMover(transfers, streams)
 	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
 	disks := machine.NewDisks(n.machines, n.site, n.depot)
@@ -190,7 +195,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
-			Progress: n.mover.Progress, DryRun: n.mover.DryRun, AttachDisk: disks.Attach, Uplink: n.mail.link.Policy,
+			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Monitor: monitor, DueWithin: n.cfg.DueWithin(), KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
 		})
@@ -288,7 +293,7 @@ func (n *node) erase(e ledger.Erasure) error {
 	return n.maintainer.Erase(e.Layer)
 }
 
-func (n *node) uplink() (scheduler cluster.Node, _ uplink.Policy) {
+func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {
 	set := n.site.Agent.Uplink()
-	return n.site.Agent.Leader(), uplink.Policy{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * uplink.Mbit), CopyAhead: !set.NoCopyAhead}
+	return n.site.Agent.Leader(), policy.Uplink{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -48,10 +48,10 @@ func (n *node) recordTraffic(ctx context.Context) error {
 func idle(c ledger.Carried) bool { return c == ledger.Carried{Capacity: c.Capacity} }
 
 // carried returns what a load comes to between two samples.
-func carried(l uplink.Load) ledger.Carried {
-	bytes := func(class uplink.Class) int64 { return int64(float64(l.Classes[class]) * sampleTrafficEvery.Seconds()) }
+func carried(l policy.Load) ledger.Carried {
+	bytes := func(class policy.Class) int64 { return int64(float64(l.Classes[class]) * sampleTrafficEvery.Seconds()) }
 	c := ledger.Carried{
-		Moves: bytes(uplink.Move) + bytes(uplink.Cutover), Ahead: bytes(uplink.Ahead), Users: bytes(uplink.Users), Capacity: l.Capacity, Queue: l.Moves,
+		Moves: bytes(policy.MoveClass) + bytes(policy.CutoverClass), Ahead: bytes(policy.AheadClass), Users: bytes(policy.UserClass), Capacity: l.Capacity, Queue: l.Moves,
 	}
 	if float64(c.Moves+c.Ahead+c.Users) > fullAbove*float64(l.Capacity)*sampleTrafficEvery.Seconds() {
 		c.Full = sampleTrafficEvery

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	MaxFreeze = 500 * time.Millisecond
 
 	// ReadyDeadline is how long after the pause the source may still release (M5).
-	ReadyDeadline = 250 * time.Millisecond
+	ReadyDeadline = policy.ReadyDeadline
 
 	// OpenDeadline is how long a peer waits for OPEN after RELEASE (M7).
 	OpenDeadline = 50 * time.Millisecond

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
@@ -51,7 +52,7 @@ type Depot struct {
 
 // New serves the library to other nodes.
 func New(library *image.Library, self cluster.Node, roster *cluster.Roster, transport *wan.Transport, link *uplink.Link) *Depot {
-	for service, class := range map[string]uplink.Class{urgentService: uplink.Move, idleService: uplink.Ahead} {
+	for service, class := range map[string]policy.Class{urgentService: policy.MoveClass, idleService: policy.AheadClass} {
 		transport.Handle(service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) {
 			flow := link.Open(from)
 			defer flow.Close()
@@ -69,7 +70,7 @@ type scheduled struct {
 	*wan.Conn
 	ctx   context.Context
 	flow  *uplink.Flow
-	class uplink.Class
+	class policy.Class
 	since time.Time
 }
 
@@ -79,7 +80,7 @@ func (s *scheduled) Write(p []byte) (int, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, starveAfter)
 	defer cancel()
-	s.flow.Want(uplink.Need{Class: s.class, Bytes: nominalFetch}, s.since)
+	s.flow.Want(policy.Need{Class: s.class, Bytes: nominalFetch}, s.since)
 	if err := s.flow.Write(ctx, s.Conn, p); err != nil {
 		return 0, err
 	}

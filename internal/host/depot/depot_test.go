@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
@@ -88,8 +89,8 @@ func newSite(t *testing.T) (shelves []shelf, layers []page.Hash, content []byte)
 		var transport *wan.Transport
 		link := uplink.New(uplink.Config{
 			Self: c.Node, Send: func(to cluster.Node, payload []byte) { transport.Send(to, wan.Datagram, payload) },
-			Site: func() (cluster.Node, uplink.Policy) {
-				return roster.Nodes(c.Node.Site())[0], uplink.Policy{Rate: 100 * uplink.Mbit}
+			Site: func() (cluster.Node, policy.Uplink) {
+				return roster.Nodes(c.Node.Site())[0], policy.Uplink{Rate: 100 * policy.Mbit}
 			},
 		})
 		transport, err := wan.Listen(wan.Config{Identity: identities[i], Roster: roster, Listen: c.Address, Log: quiet, Receive: link.Receive})

@@ -99,8 +99,8 @@ func TestAbortAtEveryStageThenMoveToTheSameSiteAndToAnother(t *testing.T) {
 }
 
 func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
-	// A courier rests with what it knows of the standby, streams wait for their next session, and every daemon has one preloader asleep.
-	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*courier\)\.(run|rest)|\(\*Mover\)\.outpost\.func1)|receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|sleep\+.*\n.*/preload\.\(\*Cache\)\.Run)\+`)
+	// A sender rests with what it knows of the standby, streams wait for their next session, and every daemon has one preloader asleep.
+	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*sender\)\.(run|rest)|\(\*Mover\)\.(desktop\.func1|closeWhenDone))|receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|sleep\+.*\n.*/preload\.\(\*Cache\)\.Run)\+`)
 	asleep := regexp.MustCompile(`clock\.Sleep(\+.*\n.*/internal/move/)`) // which counts as a frame of the caller's package
 	w := onLoopback(t)
 	d := w.boot("alice", light())

@@ -46,6 +46,20 @@ func TestAWaitingRequestShowsItsPlaceAndItsArrival(t *testing.T) {
 	require.InEpsilon(t, later.Sub(seen), waiting.GetForecastArrival().AsDuration(), 0.5)
 }
 
+func TestADryRunCountsTheQueue(t *testing.T) {
+	w := newWorld(t, shaped(slowMbit))
+	w.copyAhead(false, north, south)
+	ahead, behind := w.boot("alice", dense(16)), w.boot("bob", dense(20))
+	w.must("image", "import", w.write("base.raw", baseImage(baseKey)), "--name", "base", "--site", string(south))
+	id := request(ahead, south)
+	f := decode(w.on(desk), new(apiv1.ForecastMoveResponse), "move", "bob", string(south), "--dry-run")
+	forecast := time.Now()
+	require.EqualValues(t, 1, f.GetMovesAhead())
+	ended := behind.ends(request(behind, south), arrived).GetEnded().AsTime()
+	require.InEpsilon(t, ahead.ends(id, arrived).GetEnded().AsTime().Sub(forecast), f.GetQueued().AsDuration(), 0.5)
+	require.InEpsilon(t, ended.Sub(forecast), f.GetDuration().AsDuration(), 0.3)
+}
+
 func TestTheOperatorsCapIsObeyedAtEitherEnd(t *testing.T) {
 	w := newWorld(t, shaped(100))
 	w.copyAhead(false, north)

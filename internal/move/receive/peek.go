@@ -20,7 +20,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	if err := h.Check(in.Site.Record(in.name).Spec, in.local); err != nil {
 		return nil, err
 	}
-	answer := protocol.PeekReply{Rate: in.Link.Policy().Goodput()}
+	answer := protocol.PeekReply{Rate: in.Link.Settings().Goodput()}
 	held := protocol.Trees{hashtree.New(page.Count(h.Spec.DiskBytes)), hashtree.New(page.Count(h.Spec.MemoryBytes))}
 	var keeper cluster.Node
 	err := context.Canceled

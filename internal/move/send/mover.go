@@ -1,30 +1,38 @@
-// Package send is the source's end of moves and of copying ahead.
+// Package send is the source's end of moves and of copying ahead. It observes the desktop and
+// the link, asks package policy what to do, and does it.
+//
+// The Mover has a sender for each desktop and destination. A sender makes one transfer after
+// another, and each transfer has a place in the uplinks' schedules and at most one session.
 package send
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move"
-	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/session"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A Mover carries out the moves of the desktops that its node hosts, and copies them ahead to where they are likely to go.
 type Mover struct {
-	move.Config
-	ctx      context.Context
-	stop     context.CancelFunc
-	running  sync.WaitGroup
-	streams  *streams
-	governor codec.Governor
-	encoders chan struct{} // held by the levels whose tables take tens of megabytes
+	cfg     move.Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	streams *session.Streams
+	encoder *encoder
+	early   chan struct{} // held by the moves that have opened a session before their turn
 
 	mu       sync.Mutex
-	outposts map[string]*outpost
+	desktops map[string]*desktop
 	origins  map[string]origin
 }
 
@@ -35,28 +43,23 @@ type origin struct {
 	trees protocol.Trees
 }
 
-// An outpost is the sending side of one desktop, for one epoch.
-type outpost struct {
-	*Mover
-	*source
+// A desktop is the sending side of one, for one epoch.
+type desktop struct {
+	source  *source.Source
 	ctx     context.Context
 	cancel  context.CancelFunc
-	working sync.WaitGroup
+	working sync.WaitGroup // those who use the source
 
-	couriers map[target]*courier // guarded by Mover.mu
-}
-
-// A target is a site, or one of its nodes.
-type target struct {
-	site cluster.Site
-	node cluster.Node
+	senders map[target]*sender // guarded by Mover.mu
 }
 
 // NewMover returns a mover that has nothing to do.
-func NewMover(cfg move.Config) *Mover {
+func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Mover{Config: cfg, ctx: ctx, stop: stop, streams: newStreams(cfg), encoders: make(chan struct{}, encodeAhead),
-		outposts: map[string]*outpost{}, origins: map[string]origin{}}
+	return &Mover{
+		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
+		desktops: map[string]*desktop{}, origins: map[string]origin{},
+	}
 }
 
 // Close ends all transfers. Their requests stay in the ledger.
@@ -65,7 +68,6 @@ func (m *Mover) Close() {
 	m.stop()
 	m.mu.Unlock()
 	m.running.Wait()
-	m.streams.close()
 }
 
 // Arrived notes what the site that a desktop has just come from was left holding.
@@ -75,83 +77,102 @@ func (m *Mover) Arrived(name string, epoch cluster.Epoch, from cluster.Node, lef
 	m.origins[name] = origin{epoch, from, left}
 }
 
+func (m *Mover) hosts(record *ledger.Desktop) bool {
+	return record.HostedBy(m.cfg.Site.Agent.Self()) && record.Started
+}
+
 // Changed follows the ledger. It is called on the agent's loop.
 func (m *Mover) Changed(record *ledger.Desktop) {
 	var goals map[target]goal
-	hosted := record.HostedBy(m.Site.Agent.Self()) && record.Started
+	hosted := m.hosts(record)
 	if hosted {
-		goals = goalsOf(record)
-		hold(goals, m.Site.Agent.State(), record)
+		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Scale)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	o, from := m.outposts[record.Name], m.origins[record.Name]
+	d, from := m.desktops[record.Name], m.origins[record.Name]
 	delete(m.origins, record.Name)
-	if o != nil && (!hosted || record.Epoch != o.record.Epoch) {
-		o.close()
-		o = nil
+	if d != nil && (!hosted || record.Epoch != d.source.Record.Epoch) {
+		d.cancel()
+		delete(m.desktops, record.Name)
+		d = nil
 	}
-	if o == nil && (len(goals) == 0 || m.ctx.Err() != nil) {
+	if d == nil && len(goals) == 0 || m.ctx.Err() != nil {
 		return
 	}
-	o = m.outpost(record)
-	for to, c := range o.couriers {
-		c.aim(goals[to])
+	d = m.desktop(record)
+	for to, s := range d.senders {
+		// While a move is pending the others only rest, since it may yet be cancelled.
+		if g, wanted := goals[to]; wanted || record.Pending() != nil {
+			s.aim(g)
+		} else {
+			s.cancel()
+			delete(d.senders, to)
+		}
 	}
 	for to, g := range goals {
-		if o.couriers[to] == nil && o.ctx.Err() == nil {
-			c := newCourier(o, to, g)
+		if d.senders[to] == nil {
+			var left origin
 			if from.epoch == record.Epoch && to == (target{site: from.node.Site()}) {
-				c.keeper, c.theirs.trees = from.node, from.trees
+				left = from
 			}
-			o.couriers[to] = c
-			o.working.Go(c.run)
+			d.senders[to] = newSender(m, d, to, g, left)
+			d.working.Go(d.senders[to].run)
 		}
 	}
 }
 
-// outpost returns the outpost of a desktop that this node hosts, which it makes if there is none. The caller holds mu.
-func (m *Mover) outpost(record *ledger.Desktop) *outpost {
-	if o := m.outposts[record.Name]; o != nil {
-		return o
+// desktop returns the sending side of one that this node hosts, which it makes if there is none. The caller holds mu.
+func (m *Mover) desktop(record *ledger.Desktop) *desktop {
+	if d := m.desktops[record.Name]; d != nil {
+		return d
 	}
-	o := &outpost{Mover: m, source: &source{cfg: m.Config, record: record}, couriers: map[target]*courier{}}
-	o.ctx, o.cancel = context.WithCancel(m.ctx)
-	m.outposts[record.Name] = o
-	m.running.Go(func() {
-		<-o.ctx.Done()
-		m.mu.Lock()   // no courier starts after this
-		m.mu.Unlock() //nolint:staticcheck // see above
-		o.working.Wait()
-		o.source.close()
+	ctx, cancel := context.WithCancel(m.ctx)
+	d := &desktop{source: source.New(ctx, m.cfg, record), ctx: ctx, cancel: cancel, senders: map[target]*sender{}}
+	m.desktops[record.Name] = d
+	m.running.Go(func() { m.closeWhenDone(d) })
+	return d
+}
+
+func (m *Mover) closeWhenDone(d *desktop) {
+	<-d.ctx.Done()
+	m.mu.Lock()   // no work starts after this
+	m.mu.Unlock() //nolint:staticcheck // see above
+	d.working.Wait()
+	d.source.Close()
+}
+
+// Read lends use the open source of a desktop that this node hosts. Its context ends if the desktop leaves.
+func (m *Mover) Read(ctx context.Context, name string, use func(context.Context, *source.Source) error) error {
+	var d *desktop
+	m.cfg.Site.Do(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if record := m.cfg.Site.Agent.State().Desktop(name); m.hosts(record) && m.ctx.Err() == nil {
+			d = m.desktop(record)
+			d.working.Add(1)
+		}
 	})
-	return o
-}
-
-func (o *outpost) close() {
-	o.cancel()
-	delete(o.outposts, o.record.Name)
-}
-
-// goalsOf returns where a desktop should be copied. While it is being moved, that is nowhere else.
-func goalsOf(record *ledger.Desktop) map[target]goal {
-	if m := record.Pending(); m != nil {
-		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true}}
+	if d == nil {
+		return fmt.Errorf("desktop %s is not running on %s", name, m.cfg.Self)
 	}
-	goals := map[target]goal{}
-	for i, p := range record.Prospects(time.Now()) {
-		goals[target{site: p.Site}] = goal{worth: p.Worth, first: i == 0}
+	defer d.working.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.ctx, cancel)()
+	if err := d.source.Open(ctx); err != nil {
+		return err
 	}
-	return goals
+	return use(ctx, d.source)
 }
 
 // Moving reports whether this node is carrying out any move.
 func (m *Mover) Moving() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, o := range m.outposts {
-		for _, c := range o.couriers {
-			if c.aimed().move != "" {
+	for _, d := range m.desktops {
+		for _, s := range d.senders {
+			if s.aimed().move != "" {
 				return true
 			}
 		}
@@ -163,17 +184,34 @@ func (m *Mover) Moving() bool {
 func (m *Mover) Progress(name string) (Progress, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if o := m.outposts[name]; o != nil {
-		for _, c := range o.couriers {
-			if p := c.describe(); p.MoveID != "" {
-				return p, true
+	if d := m.desktops[name]; d != nil {
+		for _, s := range d.senders {
+			if g := s.aimed(); g.move != "" {
+				return s.tracker.describe(g.held), true
 			}
 		}
 	}
 	return Progress{}, false
 }
 
-// onLink returns how long bytes take at a rate.
-func onLink(bytes, rate int64) time.Duration {
-	return time.Duration(float64(bytes) / float64(max(rate, 1)) * float64(time.Second))
+// A Lag is how far a standby was behind its desktop at one time.
+type Lag struct {
+	Bytes int64 // before encoding
+	At    time.Time
+
+	// Roots are those of the standby that it was measured against. One is Absent for a volume that is not sent.
+	Roots [protocol.Volumes]page.Hash
+}
+
+// Lags returns the sites to which this node copies the desktop. A lag is zero until it has been measured.
+func (m *Mover) Lags(name string) map[cluster.Site]Lag {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	lags := map[cluster.Site]Lag{}
+	if d := m.desktops[name]; d != nil {
+		for to, s := range d.senders {
+			lags[to.site] = *s.lag.Load()
+		}
+	}
+	return lags
 }

@@ -1,12 +1,14 @@
 package send
 
 import (
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A Stage is how far a move that has not ended has come.
@@ -40,71 +42,122 @@ type Progress struct {
 	Place   int
 	Arrival time.Duration
 
+	// Time says where the time since its request has gone.
+	Time ledger.Timeline
+
 	// Destination is the destination's host and then its peers, once they are known.
 	Destination []cluster.Node
 }
 
 // Report returns the figures that the ledger keeps of a move that ends now.
 func (p Progress) Report() ledger.Report {
-	return ledger.Report{Rounds: p.Round, Pauses: p.Pauses, BytesSent: p.BytesSent, Whole: p.Whole, Curve: p.Curve}
+	return ledger.Report{Rounds: p.Round, Pauses: p.Pauses, BytesSent: p.BytesSent, Whole: p.Whole, Curve: p.Curve, Time: p.Time}
 }
 
-// beginRound counts the round that is planned.
-func (t *transfer) beginRound() Progress {
-	return t.update(func(p *Progress) {
-		if p.Round++; p.MoveID != "" {
-			p.Curve = p.Curve.With(p.Round, time.Since(t.goal.since), t.plan.left())
+// A tracker keeps a sender's Progress. It is safe for concurrent use.
+type tracker struct {
+	from, to cluster.Site
+
+	mu        sync.Mutex
+	progress  Progress
+	requested time.Time
+	paused    bool // the reason is that the receiver's site is
+
+	flow   *uplink.Flow  // of the move's transfer, if one is under way
+	began  time.Time     // when it took up the move
+	before uplink.Queued // its own time in queues until then
+	queued uplink.Queued // in the move's earlier transfers
+}
+
+func (t *tracker) reset(g goal) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.progress, t.requested, t.paused, t.flow = Progress{MoveID: g.move, Time: ledger.Timeline{HeldBy: g.held}}, g.since, false, nil
+	t.queued = uplink.Queued{}
+}
+
+// update changes the progress, and returns it.
+func (t *tracker) update(change func(*Progress)) Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(&t.progress)
+	return t.progress
+}
+
+// follow says which flow carries the move from now on, if any.
+func (t *tracker) follow(flow *uplink.Flow) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.progress.Time, t.queued = t.timeline()
+	if t.flow, t.began = flow, time.Now(); flow != nil {
+		t.before = flow.Queued()
+	}
+}
+
+// timeline counts a move as held whenever it has no transfer.
+func (t *tracker) timeline() (ledger.Timeline, uplink.Queued) {
+	line, queued := t.progress.Time, t.queued
+	if t.flow != nil {
+		now := t.flow.Queued()
+		near, far := now.Near-t.before.Near, now.Far-t.before.Far
+		queued.Near, queued.Far, line.Sending = queued.Near+near, queued.Far+far, line.Sending+max(time.Since(t.began)-near-far, 0)
+	}
+	if line.Queued = queued.Near + queued.Far; queued.Far > queued.Near {
+		line.QueuedAt = t.to
+	} else if queued.Near > 0 {
+		line.QueuedAt = t.from
+	}
+	line.Held = max(time.Since(t.requested)-line.Queued-line.Sending, 0)
+	return line, queued
+}
+
+func (t *tracker) hold(reason string) { t.update(func(p *Progress) { p.Time.HeldBy = reason }) }
+
+// broke notes why a transfer has ended early.
+func (t *tracker) broke(reason string, paused bool) {
+	t.update(func(p *Progress) { p.Stage, p.Reason, p.Time.HeldBy, t.paused = Waiting, reason, reason, paused })
+}
+
+// copying notes that the move has a session.
+func (t *tracker) copying(destination []cluster.Node, whole int64) {
+	t.update(func(p *Progress) {
+		if p.Stage, p.Destination, p.Whole = Copying, destination, whole; t.paused {
+			p.Reason, t.paused = "", false
 		}
 	})
 }
 
-// left returns what the receiver lacks, before encoding.
-func (p *plan) left() int64 { return int64(p.lacking) * page.Size }
-
-// whole returns what a plain copy of the desktop would send.
-func (t *transfer) whole() (bytes int64) {
-	if t.sends(protocol.Disk) {
-		bytes += int64(t.ours[protocol.Disk].Len()) * page.Size
-	}
-	if t.sends(protocol.Memory) {
-		bytes += t.record.Spec.MemoryBytes
-	}
-	return bytes
+// round counts one that begins with so many pages lacking.
+func (t *tracker) round(lacking int) {
+	t.update(func(p *Progress) {
+		p.Round++
+		p.Curve = p.Curve.With(p.Round, time.Since(t.requested), int64(lacking)*page.Size)
+	})
 }
 
-// A Lag is how far a standby was behind its desktop at one time.
-type Lag struct {
-	Bytes int64 // before encoding
-	At    time.Time
-
-	// Roots are those of the standby that it was measured against. One is Absent for a volume that is not sent.
-	Roots [protocol.Volumes]page.Hash
+// sent counts a batch, after which so many pages are lacking.
+func (t *tracker) sent(bytes, lacking int) {
+	t.update(func(p *Progress) { p.BytesLeft, p.BytesSent = int64(lacking)*page.Size, p.BytesSent+int64(bytes) })
 }
 
-// noteLag measures the mirror against the last scan.
-func (t *transfer) noteLag() {
-	lag := &Lag{At: t.plan.made}
-	for v, numbers := range t.differences(&t.theirs) {
-		if t.sends(protocol.Volume(v)) {
-			lag.Bytes, lag.Roots[v] = lag.Bytes+int64(len(numbers))*page.Size, t.theirs.trees[v].Root()
+// describe returns the progress with the move's standing on the link, or with the reason for which it may not send.
+func (t *tracker) describe(held string) Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.progress
+	p.Time, _ = t.timeline()
+	if held != "" {
+		p.Stage, p.Reason = Waiting, held
+		return p
+	}
+	if t.flow == nil || p.Stage == Cutover {
+		return p
+	}
+	if s := t.flow.Status(); s.Known {
+		p.LinkRate, p.Place, p.Arrival = s.Capacity, s.Place, s.Wait+policy.OnLink(s.Bytes, s.Capacity)+p.Freeze
+		if s.Rate == 0 {
+			p.Stage = Waiting
 		}
 	}
-	t.lag.Store(lag)
-}
-
-// Lags returns the sites to which this node copies the desktop. A lag is zero until it has been measured.
-func (m *Mover) Lags(name string) map[cluster.Site]Lag {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	lags := map[cluster.Site]Lag{}
-	if o := m.outposts[name]; o != nil {
-		for to, c := range o.couriers {
-			if lag := c.lag.Load(); lag != nil {
-				lags[to.site] = *lag
-			} else {
-				lags[to.site] = Lag{}
-			}
-		}
-	}
-	return lags
+	return p
 }

@@ -2,156 +2,136 @@ package send
 
 import (
 	"context"
-	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
-
-const (
-	// A batch should hold the link for about batchTime. A round's first is small, so that the link starts at once.
-	batchTime  = 50 * time.Millisecond
-	leastBatch = 128 // pages
-	mostBatch  = 2048
-
-	// Copying ahead goes on all day, so its batches are at most this part of the memory, and their buffers small beside it.
-	aheadPart = 256
-
-	// fastLink is more, in bytes a second, than a core can encode for.
-	fastLink = 64 << 20
-
-	// A move holds back pages that keep changing while the others would take at least this long.
-	holdHotFor = 100 * time.Millisecond
-
-	// A volume's cost is estimated by encoding up to this many of its pages, unless a short round has just shown it.
-	mostSamples = 256
-	leastSample = 24
-	recently    = 200 * time.Millisecond
-)
-
-// copying holds a round back on a machine that is overloaded, where the link is too fast to.
-var copying = parallel.Chore{Crowd: 2, LongestRest: 250 * time.Millisecond}
 
 // A plan is one round's work.
 type plan struct {
 	made    time.Time
-	todo    [protocol.Volumes][]page.Number
+	todo    source.Pages
 	perPage [protocol.Volumes]float64 // bytes on the link
-	lacking int                       // pages, hot ones included
-	later   int64                     // bytes on the link for the hot pages
-	holding bool                      // hot pages wait
+	lacking int                       // pages, with those that wait
+	later   int64                     // bytes on the link, for those that wait
+
+	// sends says which pages go in a long round. It is nil in a short one, which sends all.
+	sends func(policy.Warmth) bool
 }
 
-func (p *plan) bytes() int64 {
-	return int64(float64(len(p.todo[protocol.Disk]))*p.perPage[protocol.Disk] + float64(len(p.todo[protocol.Memory]))*p.perPage[protocol.Memory])
+func (p *plan) bytes() (bytes int64) {
+	for v, numbers := range p.todo {
+		bytes += int64(float64(len(numbers)) * p.perPage[v])
+	}
+	return bytes
 }
 
-func (p *plan) pages() int { return len(p.todo[protocol.Disk]) + len(p.todo[protocol.Memory]) }
-
-// survey scans the desktop, and plans a round.
-func (t *transfer) survey(ctx context.Context) (err error) {
-	if err := t.checkpoint(ctx); err != nil {
-		return err
-	}
-	if t.ours, err = t.scan(t.forecast.short()); err != nil {
-		return err
-	}
-	theirs, last := t.mirrored(), t.plan
-	all := plan{made: time.Now(), todo: t.differences(theirs)}
-	if all.lacking = all.pages(); theirs == &t.theirs && t.aimed().move == "" {
-		defer t.noteLag()
-	}
-	for v, numbers := range all.todo {
-		if all.perPage[v] = t.spent[v].perPage(); time.Since(last.made) > recently || last.holding || all.perPage[v] == 0 {
-			if all.perPage[v], err = t.estimate(ctx, theirs, protocol.Volume(v), numbers); err != nil {
-				return err
-			}
-		}
-		t.spent[v].reset()
-	}
-	ahead, cold := t.aimed().move == "", all
-	least := int64(float64(t.capacity()) * holdHotFor.Seconds())
-	if t.plan = all; !ahead && all.bytes() < least {
-		return nil
-	}
-	for v, numbers := range all.todo {
-		if cold.todo[v] = t.cold(protocol.Volume(v), slices.Clone(numbers), ahead); ahead && len(cold.todo[v]) < len(numbers) {
-			if cold.perPage[v], err = t.estimate(ctx, theirs, protocol.Volume(v), cold.todo[v]); err != nil {
-				return err
-			}
-		}
-	}
-	if ahead || cold.bytes() >= least {
-		cold.holding, cold.later = true, max(all.bytes()-cold.bytes(), 0)
-		t.plan = cold
-	}
-	return nil
-}
-
-func (t *transfer) differences(theirs *mirror) (todo [protocol.Volumes][]page.Number) {
+// sendRound sends what is planned, unless ctx ends first. The session then stays open.
+func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
+	p := &t.plan
+	round.Long, round.Memory = p.sends != nil, t.sender.source.Record.Spec.MemoryBytes
+	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead)
 	for v := range protocol.Volumes {
-		if t.sends(v) {
-			todo[v] = slices.Collect(hashtree.Diff(t.ours[v], theirs.trees[v]))
+		for len(p.todo[v]) > 0 {
+			if err := t.session.Room(ctx, round.Reserve(t.flow.Status().Rate)); err != nil {
+				return err
+			}
+			if round.Long { // pages that wait for the link in a batch only grow stale there
+				if err := t.queue(ctx); err != nil {
+					return err
+				}
+			}
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			round.Capacity = t.capacity()
+			n := min(len(p.todo[v]), round.Batch(p.perPage[v]))
+			numbers := p.todo[v][:n:n]
+			p.todo[v] = p.todo[v][n:]
+			if err := t.sendBatch(v, numbers, &round); err != nil {
+				t.session.Fail(err) // the mirror may be ahead of the stream
+				return err
+			}
 		}
 	}
-	return todo
+	return t.session.Flush(ctx)
 }
 
-// capacity returns the path's rate, as the schedulers have it or else as this site's operator does.
-func (t *transfer) capacity() int64 {
-	if s := t.flow.Status(); s.Known {
-		return s.Capacity
+func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *policy.Round) error {
+	s, p := t.sender, &t.plan
+	paced := round.Long // a short round is a move's, near its end
+	if paced {
+		defer pace.Begin().End()
 	}
-	return t.Link.Policy().Rate
-}
-
-// estimate returns what a page costs on the link, from an even sample.
-func (t *transfer) estimate(ctx context.Context, theirs *mirror, v protocol.Volume, numbers []page.Number) (float64, error) {
-	sample := make([]page.Number, min(len(numbers), min(max(len(numbers)/32, leastSample), mostSamples)))
-	if len(sample) == 0 {
-		return 0, nil
+	planned, own := len(numbers), numbers
+	var based []codec.Page
+	if round.Long {
+		numbers = s.source.Select(v, numbers, p.sends) // more is known of them than when the round began
+		if own = numbers; v == protocol.Memory {
+			based, own = s.mirror.Based(numbers)
+		}
 	}
-	for i := range sample {
-		sample[i] = numbers[(2*i+1)*len(numbers)/(2*len(sample))]
-	}
-	p, err := t.pack(ctx, theirs, v, sample)
+	nearEnd := !round.Ahead && t.nearEnd()
+	parcel, err := s.mirror.Take(t.session.Context(), v, own, round.Long && (s.source.Indexed() || !nearEnd))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer p.release()
-	return float64(len(codec.Encode(nil, p.pages, codec.Fast))) / float64(len(sample)), nil
+	s.mirror.TakeBased(based)
+	remembered := make(chan struct{})
+	defer close(remembered)
+	defer t.remember(parcel) // while it is encoded
+
+	if !round.Ahead { // a move still has to send the pages that have turned out to be hot
+		planned = len(numbers)
+	}
+	t.flow.Revise(-int64(float64(planned) * p.perPage[v]))
+	p.lacking -= len(numbers)
+	load, lacking, effort, rate := nearEnd && !t.loading, p.lacking, round.Effort(p.bytes()), round.Capacity
+	t.loading = t.loading || load
+	return t.session.Send(func(seq uint64) []byte {
+		if paced {
+			defer pace.Begin().End()
+		}
+		st := protocol.Step{Seq: seq, Load: load, Batches: []protocol.Batch{{Volume: v, Data: s.mover.encoder.encode(parcel.Pages(), rate, effort)}}}
+		if len(based) > 0 { // second, since the others may refer to what these replace
+			st.Batches = append(st.Batches, protocol.Batch{Volume: v, Data: codec.Encode(nil, based, codec.Fast)})
+		}
+		frame := protocol.Frames.Frame(st)
+		t.session.Go(func() {
+			<-remembered
+			parcel.Release()
+		})
+		t.flow.Revise(int64(len(frame)))
+		t.spent[v].add(len(numbers), len(frame))
+		s.tracker.sent(len(frame), lacking)
+		return frame
+	})
 }
 
-// round sends what is planned. It stops early if a copy ahead becomes a move, which plans differently.
-func (t *transfer) round() error {
-	t.want()
-	t.log.Debug("a round begins", "pages", t.plan.pages(), "bytes", t.plan.bytes(), "later", t.plan.later, "loaded", t.forecast.loaded, "freeze", t.forecast.freeze())
-	ahead := t.beginRound().MoveID == ""
-	size, most := leastBatch, mostBatch
-	if ahead {
-		most = min(most, page.Count(t.record.Spec.MemoryBytes)/aheadPart)
+// remember lets the shadow follow the desktop's first goal.
+func (t *transfer) remember(p *source.Parcel) {
+	if t.goal.first {
+		t.sender.source.Remember(p)
 	}
-	for v := range protocol.Volumes {
-		for len(t.plan.todo[v]) > 0 && ahead == (t.aimed().move == "") {
-			fitting := int(float64(t.capacity()) * batchTime.Seconds() / max(t.plan.perPage[v], 1))
-			n := min(len(t.plan.todo[v]), max(min(size, fitting), leastBatch))
-			if !t.plan.holding {
-				n = min(len(t.plan.todo[v]), max(fitting, leastBatch), mostBatch)
-			}
-			numbers := t.plan.todo[v][:n:n]
-			t.plan.todo[v], size = t.plan.todo[v][n:], min(2*size, most)
-			began := time.Now()
-			if err := t.sendBatch(v, numbers, ahead); err != nil {
-				return err
-			}
-			if t.capacity() > fastLink && t.plan.pages() > leastBatch && t.opened.IsZero() {
-				copying.Rest(began)
-			}
-		}
-	}
-	return t.session.flush()
 }
+
+func (t *transfer) nearEnd() bool {
+	return policy.NearEnd(t.plan.bytes()+t.plan.later, t.sender.source.Record.Spec.MemoryBytes, t.capacity())
+}
+
+// A tally counts what a round's batches have cost. It is safe for concurrent use.
+type tally struct{ pages, bytes atomic.Int64 }
+
+func (t *tally) add(pages, bytes int) {
+	t.pages.Add(int64(pages))
+	t.bytes.Add(int64(bytes))
+}
+
+// take returns the bytes for each page, and starts again.
+func (t *tally) take() float64 { return float64(t.bytes.Swap(0)) / float64(max(t.pages.Swap(0), 1)) }

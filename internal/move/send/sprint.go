@@ -1,86 +1,56 @@
 package send
 
 import (
-	"context"
-	"errors"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-const (
-	// While a pause must wait, sprints are this far apart, and further by a little of the attempt's age.
-	sprintGap = 20 * time.Millisecond
+// stepPages keeps a step well within a message and a frame, and lets one travel while the next is encoded.
+const stepPages = 1536
 
-	// stepPages keeps a step well within a message and a frame, and lets one travel while the next is encoded.
-	stepPages = 1536
-)
-
-// sprint sends rounds that wait for no answer, and reports whether a lull has come. If not, the stream must take over.
-//
-// A sprint travels as the last delta will. So it keeps that delta small, and its answer shows
-// how long that would take now, behind whatever queues on the link and at the receiver.
-func (t *transfer) sprint(ctx context.Context, prepared <-chan struct{}) (bool, error) {
-	f, first := &t.forecast, time.Now()
-	if t.outpaced { // the pause follows a round that the receiver has applied
-		return chans.Closed(prepared) && t.session.settled() && f.lull(t.waited()), nil
+// sprint sends a round that waits for no answer, and then waits until the next should be planned.
+func (m *migration) sprint() error {
+	t := m.transfer
+	t.sender.source.Hurry(true)
+	m.want()
+	t.sender.tracker.round(t.plan.lacking)
+	began := time.Now()
+	sent, err := m.rush(nil)
+	if err != nil {
+		return err
 	}
-	t.sprinting = true
-	t.session.echoes.forget()
-	defer func() { t.sprinting = false }()
-	var before time.Duration // the work of the last sprint, if this one follows at once
-	var changed int64        // bytes, since the first
-	for ctx.Err() == nil && f.nearlyFits() && !t.outpaced {
-		waited := t.waited()
-		calm := chans.Closed(prepared) && f.calm(waited)
-		if calm && f.lull(waited) && f.spent(before) {
-			return true, nil
-		}
-		t.want()
-		t.beginRound()
-		began := time.Now()
-		sent, err := t.rush(ctx, nil)
-		if err != nil {
-			return false, err
-		}
-		t.keepAll(sent.memory)
-		busy := time.Since(began)
-		next := t.clear.Add(-busy) // so that the next is encoded as this one leaves
-		if before = f.work(); !calm {
-			before, next = 0, later(next, t.plan.made.Add(sprintGap+time.Since(t.opened)/32))
-		}
-		if err := clock.Sleep(t.session.ctx, time.Until(next)); err != nil {
-			return false, err
-		}
-		began = time.Now()
-		if err := errors.Join(t.survey(t.session.ctx), t.observe()); err != nil {
-			return false, err
-		}
-		f.busy, changed = busy+time.Since(began), changed+f.bytes
-		t.outpaced = f.outpaced(changed, time.Since(first))
-	}
-	return false, nil
+	t.keep(sent)
+	m.busy = time.Since(began)
+	return clock.Sleep(t.session.Context(), time.Until(m.policy.Sprinted(time.Now(), m.gone, m.busy)))
 }
-
-// waited returns how long the move has looked for a lull.
-func (t *transfer) waited() time.Duration { return t.sought + time.Since(t.opened) }
 
 // A shipment is what one call of rush has sent.
 type shipment struct {
-	memory       []*parcel
+	parcels      []*source.Parcel
 	pages, bytes int
+}
+
+// keep ends the use of a shipment, once there is time for that.
+func (t *transfer) keep(sent shipment) {
+	for _, p := range sent.parcels {
+		t.remember(p)
+		p.Release()
+	}
 }
 
 // rush sends all that the receiver lacked at the last scan. Any seal goes
 // on the last step, and is asked for once every page has been read.
-func (t *transfer) rush(ctx context.Context, seal func(pages int) *protocol.Seal) (sent shipment, err error) {
-	parts := cut(t.differences(&t.theirs))
+func (m *migration) rush(seal func(pages int) *protocol.Seal) (sent shipment, err error) {
+	t := m.transfer
+	parts := cut(t.sender.mirror.Lacking())
 	for i, part := range parts {
 		st := protocol.Step{Urgent: true}
 		for v := range protocol.Volumes {
@@ -89,7 +59,7 @@ func (t *transfer) rush(ctx context.Context, seal func(pages int) *protocol.Seal
 			}
 			b, err := t.encodeNow(v, part[v], &sent)
 			if err != nil {
-				t.session.cancel(err) // the mirror may be ahead of the stream
+				t.session.Fail(err) // the mirror may be ahead of the stream
 				return sent, err
 			}
 			st.Batches = append(st.Batches, b)
@@ -97,7 +67,7 @@ func (t *transfer) rush(ctx context.Context, seal func(pages int) *protocol.Seal
 		if i == len(parts)-1 && seal != nil {
 			st.Seal = seal(sent.pages)
 		}
-		if err := t.dispatch(ctx, st, len(part[protocol.Disk])+len(part[protocol.Memory])); err != nil {
+		if err := m.dispatch(t.session.Skip(st), part.Len()); err != nil {
 			return sent, err
 		}
 	}
@@ -105,9 +75,9 @@ func (t *transfer) rush(ctx context.Context, seal func(pages int) *protocol.Seal
 }
 
 // cut shares pages out among steps, in order. Even with no pages there is one.
-func cut(todo [protocol.Volumes][]page.Number) (parts [][protocol.Volumes][]page.Number) {
-	for len(parts) == 0 || len(todo[protocol.Disk])+len(todo[protocol.Memory]) > 0 {
-		var part [protocol.Volumes][]page.Number
+func cut(todo source.Pages) (parts []source.Pages) {
+	for len(parts) == 0 || todo.Len() > 0 {
+		var part source.Pages
 		room := stepPages
 		for v, numbers := range todo {
 			n := min(len(numbers), room)
@@ -119,53 +89,40 @@ func cut(todo [protocol.Volumes][]page.Number) (parts [][protocol.Volumes][]page
 }
 
 func (t *transfer) encodeNow(v protocol.Volume, numbers []page.Number, sent *shipment) (protocol.Batch, error) {
-	p, err := t.take(v, numbers)
+	p, err := t.sender.mirror.Take(t.session.Context(), v, numbers, false)
 	if err != nil {
 		return protocol.Batch{}, err
 	}
-	data := codec.Encode(nil, p.pages, codec.Urgent)
+	data := codec.Encode(nil, p.Pages(), codec.Urgent)
 	t.spent[v].add(len(numbers), len(data))
-	t.update(func(p *Progress) { p.BytesLeft, p.BytesSent = 0, p.BytesSent+int64(len(data)) })
-	if sent.pages, sent.bytes = sent.pages+len(numbers), sent.bytes+len(data); v == protocol.Memory {
-		sent.memory = append(sent.memory, p)
-	} else {
-		p.release()
-	}
+	t.sender.tracker.sent(len(data), 0)
+	sent.parcels, sent.pages, sent.bytes = append(sent.parcels, p), sent.pages+len(numbers), sent.bytes+len(data)
 	return protocol.Batch{Volume: v, Data: data}, nil
 }
 
-// dispatch numbers a step, and sends it as datagrams with parity. Inside a site, where nothing is lost, the stream is quicker.
-func (t *transfer) dispatch(ctx context.Context, st protocol.Step, pages int) error {
-	st.Seq = t.session.seq + 1
-	t.session.skip(st)
-	work := time.Duration(pages) * pageWork / 2 // the receiver's half
-	if t.to.site == t.Self.Site() {
-		t.session.echoes.expect(echo{seq: st.Seq, due: time.Now().Add(work)})
-		return t.session.catchUp()
+// dispatch sends a step as datagrams with parity. Inside a site, where nothing is lost, the stream is quicker.
+func (m *migration) dispatch(st protocol.Step, pages int) error {
+	t, s, live := m.transfer, m.transfer.sender, m.attempt.live
+	leaves, work := time.Now(), policy.ReceiverWork(pages)
+	if s.to.site == s.mover.cfg.Self.Site() {
+		t.session.Expect(st.Seq, leaves.Add(work), nil)
+		return t.session.CatchUp()
 	}
-	to, payload, rate := t.keeper, wire.Append(nil, protocol.Express{Desktop: t.record.Name, Session: t.id, Step: st}), t.capacity()
+	to, err := s.route.Keeper()
+	if err != nil {
+		return err
+	}
+	payload, rate := wire.Append(nil, protocol.Express{Desktop: s.source.Record.Name, Session: t.id, Step: st}), t.capacity()
 	send := func(spare bool) {
-		if err := t.Express(ctx, to, payload, wan.Pacing{Rate: int(rate), Spare: spare}); err != nil && ctx.Err() == nil {
-			t.log.Warn("cannot send datagrams", "error", err)
+		if err := s.mover.cfg.Express(live, to, payload, wan.Pacing{Rate: int(rate), Spare: spare}); err != nil && live.Err() == nil {
+			s.log.Warn("cannot send datagrams", "error", err)
 		}
 	}
-	leaves := later(t.clear, time.Now())
-	t.clear = leaves.Add(wan.BurstLoad(len(payload), int(rate)))
-	t.session.echoes.expect(echo{st.Seq, leaves.Add(onLink(int64(len(payload)), rate) + work), func() { send(true) }})
-	t.session.workers.Go(func() { send(st.Seal != nil) })
+	if m.gone.After(leaves) {
+		leaves = m.gone
+	}
+	m.gone = leaves.Add(wan.BurstLoad(len(payload), int(rate)))
+	t.session.Expect(st.Seq, leaves.Add(policy.OnLink(int64(len(payload)), rate)+work), func() { send(true) })
+	t.session.Go(func() { send(st.Seal != nil) })
 	return nil
-}
-
-func (t *transfer) keepAll(sent []*parcel) {
-	for _, p := range sent {
-		t.remember(protocol.Memory, p)
-		p.release()
-	}
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
 func TestADeltaIsCutIntoStepsWithTheDiskFirst(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var todo, joined [protocol.Volumes][]page.Number
+		var todo, joined source.Pages
 		for v := range todo {
 			for n := range rapid.IntRange(0, 3*stepPages).Draw(t, "pages") {
 				todo[v] = append(todo[v], page.Number(n))

@@ -8,7 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // gauges reads the node's present state. It describes nothing ahead, since its series come and go with the lead.
@@ -104,14 +104,14 @@ func readSite(r *reading, state *ledger.State) {
 	}
 }
 
-var classes = map[uplink.Class]string{uplink.Cutover: "cutover", uplink.Users: "users", uplink.Move: "move", uplink.Ahead: "ahead"}
+var classes = map[policy.Class]string{policy.CutoverClass: "cutover", policy.UserClass: "users", policy.MoveClass: "move", policy.AheadClass: "ahead"}
 
 func (g gauges) readUplink(r *reading) {
 	out, in, ok := g.Link.Load()
 	if !ok {
 		return
 	}
-	for direction, load := range map[string]uplink.Load{"out": out, "in": in} {
+	for direction, load := range map[string]policy.Load{"out": out, "in": in} {
 		r.add("uplink_capacity_bytes_per_second", "What the uplink is thought to carry at most.", float64(load.Capacity), "direction", direction)
 		r.add("uplink_queued_moves", "Moves that have bytes to send over the uplink.", float64(load.Moves), "direction", direction)
 		r.add("uplink_queued_bytes", "What those moves have left to send.", float64(load.Backlog), "direction", direction)

@@ -1,0 +1,226 @@
+// Package dryrun forecasts a move. It sends no page, and changes neither ledger nor any standby.
+package dryrun
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/session"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// So many runs of so many of each volume's lacking pages are encoded. Neighbours compress together, as they do in a batch.
+const sampledRuns, runPages = 128, 16
+
+// An Estimate is what a move would cost if it were requested now.
+type Estimate struct {
+	Refusal string // if set, the figures may be missing
+	Wait    string // what would hold it up first
+	Host    cluster.Node
+
+	State, Lacking      int64 // bytes, before encoding
+	Bytes, LayerBytes   int64 // on the link
+	DirtyRate, LinkRate int64 // bytes a second, on the link
+	Time, Freeze        time.Duration
+
+	// Place is how many moves would be ahead of it on its links. Time includes Queued, the wait for those.
+	Place  int
+	Queued time.Duration
+}
+
+// A Forecaster makes the dry runs of the desktops that its node hosts.
+type Forecaster struct {
+	Config  move.Config
+	Streams *session.Streams
+
+	// Read lends use a desktop's open source.
+	Read func(ctx context.Context, desktop string, use func(context.Context, *source.Source) error) error
+}
+
+// Run forecasts a move to a site, or to one of its nodes.
+func (f Forecaster) Run(ctx context.Context, name string, site cluster.Site, node cluster.Node) (Estimate, error) {
+	r := run{cfg: f.Config, route: f.Streams.Route(site, node, ""), node: node}
+	err := f.Read(ctx, name, func(ctx context.Context, s *source.Source) error {
+		r.source, r.mirror = s, s.Mirror(site, protocol.Trees{})
+		return r.estimate(ctx)
+	})
+	if refusal, ok := errors.AsType[protocol.Refusal](err); ok && refusal.Final {
+		r.result.Refusal, err = refusal.Reason, nil
+	}
+	f.Config.Site.Do(func() {
+		if state := f.Config.Site.Agent.State(); state.Pause.Err(state.Site) != nil {
+			r.result.Wait = state.Pause.Err(state.Site).Error()
+		}
+	})
+	return r.result, err
+}
+
+type run struct {
+	cfg    move.Config
+	route  *session.Route
+	node   cluster.Node
+	source *source.Source
+	mirror *source.Mirror
+
+	prediction policy.Prediction
+	result     Estimate
+}
+
+func (r *run) estimate(ctx context.Context) (err error) {
+	e, p := &r.result, &r.prediction
+	if err := r.mirror.Scan(true); err != nil {
+		return err
+	}
+	if err := r.peek(ctx); err != nil {
+		return err
+	}
+	trees := r.mirror.Scanned()
+	for v, numbers := range r.mirror.Lacking() {
+		if !r.mirror.Covers(protocol.Volume(v)) {
+			continue
+		}
+		bytes, err := r.price(ctx, protocol.Volume(v), numbers)
+		if err != nil {
+			return err
+		}
+		p.Pages, p.Bytes, e.State = p.Pages+len(numbers), p.Bytes+bytes, e.State+int64(trees[v].Len())*page.Size
+	}
+	e.Lacking, e.LayerBytes, e.LinkRate = int64(p.Pages)*page.Size, p.Layers, p.Rate
+	if r.source.Guest() != nil {
+		p.Memory = int64(trees[protocol.Memory].Len()) * page.Size
+		err = r.study(ctx)
+	}
+	if e.DirtyRate = int64(p.Changed(policy.GaugeWindow) * p.Cost / policy.GaugeWindow.Seconds()); err != nil {
+		return err
+	}
+	if e.Bytes, e.Time, e.Freeze, err = p.Run(); err != nil {
+		return protocol.Refuse("%v", err)
+	}
+	return r.askQueue(ctx)
+}
+
+// peek finds the node that would take the desktop, and makes the mirror what that holds.
+func (r *run) peek(ctx context.Context) error {
+	first, err := r.route.Keeper()
+	if err != nil {
+		return err
+	}
+	flow := r.cfg.Link.Open(first)
+	defer flow.Close()
+	flow.Want(policy.Need{Class: policy.MoveClass, Bytes: policy.InquiryBytes}, time.Now())
+	s, reply, err := session.Greet[protocol.PeekReply](ctx, r.route, flow, protocol.Peek{Hello: r.source.Hello(r.node, ledger.Coming)})
+	if err != nil {
+		return err
+	}
+	defer s.Part()
+	path, err := s.Path()
+	if err != nil {
+		return err
+	}
+	p := &r.prediction
+	if p.Rate, p.RTT = policy.LANRate, path.MinRTT; r.mirror.Covers(protocol.Disk) {
+		p.Rate = min(r.cfg.Link.Settings().Goodput(), max(reply.Rate, 1))
+	}
+	for _, layer := range r.source.Record.Spec.Layers {
+		if slices.Contains(reply.Lacks, layer) {
+			p.Layers += r.cfg.Depot.Bytes(layer)
+		}
+	}
+	r.result.Wait = reply.Wait
+	if r.result.Host, err = r.route.Keeper(); err != nil {
+		return err
+	}
+	_, err = r.mirror.Correct(reply.Roots, s.Learn)
+	return err
+}
+
+// askQueue joins both uplinks' queues for one round trip, to hear how long a move of this size would wait.
+func (r *run) askQueue(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, 4*session.DialWithin, errors.New("the link has no scheduler that answers"))
+	defer cancel()
+	flow, e := r.cfg.Link.Open(r.result.Host), &r.result
+	defer flow.Close()
+	flow.Want(policy.Need{Class: policy.MoveClass, Bytes: r.prediction.Bytes}, time.Now())
+	for {
+		status, changed := flow.Watch()
+		if status.Known {
+			e.Place, e.Queued, e.Time = status.Place, status.Wait, e.Time+status.Wait
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// price returns what pages would take on the link. Content that comes twice is sent once.
+func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Number) (int64, error) {
+	const reference = 8 // bytes, about
+	all, seen, trees := len(numbers), map[page.Hash]bool{}, r.mirror.Scanned()
+	if v == protocol.Memory && r.mirror.Covers(protocol.Disk) { // which goes first
+		for _, h := range trees[protocol.Disk].All() {
+			seen[h] = true
+		}
+	}
+	numbers = slices.DeleteFunc(numbers, func(n page.Number) (again bool) {
+		h := trees[v].Get(n)
+		again, seen[h] = seen[h], true
+		return again
+	})
+	sample := numbers
+	if len(numbers) > sampledRuns*runPages {
+		sample = nil
+		for i := range sampledRuns {
+			sample = append(sample, numbers[i*len(numbers)/sampledRuns:][:runPages]...)
+		}
+	}
+	repeats := int64(all-len(numbers)) * reference
+	if len(sample) == 0 {
+		return repeats, nil
+	}
+	p, err := r.mirror.Pack(ctx, v, sample)
+	if err != nil {
+		return 0, err
+	}
+	defer p.Release()
+	return repeats + int64(len(codec.Encode(nil, p.Pages(), codec.Good)))*int64(len(numbers))/int64(len(sample)), nil
+}
+
+// study watches the desktop's memory change, and refuses a runaway by the very test that a move would.
+func (r *run) study(ctx context.Context) error {
+	var g source.Gauge
+	if _, _, err := g.Measure(ctx, r.source); err != nil {
+		return err
+	}
+	p, touched := &r.prediction, map[page.Number]bool{}
+	for watched := time.Duration(0); !g.Satisfied(len(p.Spreads)); {
+		if err := clock.Sleep(ctx, policy.GaugeWindow); err != nil {
+			return err
+		}
+		changed, window, err := g.Measure(ctx, r.source)
+		if err != nil {
+			return err
+		}
+		for _, n := range changed {
+			touched[n] = true
+		}
+		watched += window
+		p.Spreads, p.Cost = append(p.Spreads, policy.Spread{In: watched, Pages: len(touched)}), g.Mean()
+		if err := g.Judge(int64(len(changed)), window, p.Rate); err != nil {
+			return protocol.Refuse("%v", err)
+		}
+	}
+	return nil
+}

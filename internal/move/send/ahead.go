@@ -1,0 +1,95 @@
+package send
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/pace"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// copyAhead looks at the desktop, and refreshes the standby if that is due. It returns errReplan if turn ends first, or the next look comes.
+func (t *transfer) copyAhead(ctx, turn context.Context) error {
+	s := t.sender
+	need, due, err := t.look(ctx)
+	if err != nil || !due && t.session == nil {
+		return err
+	}
+	turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(true), errReplan)
+	defer cancel()
+	t.want(need)
+	if t.session == nil {
+		if err := t.queue(turn); err != nil {
+			return err
+		}
+		if exact, err := t.connect(ctx, false); err != nil {
+			return err
+		} else if !exact {
+			return errReplan
+		}
+	}
+	if err := t.sendRound(turn, policy.Round{Ahead: true}); err != nil {
+		return err
+	}
+	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth})
+	if t.session.Part() {
+		s.refresh.Closed(time.Now())
+	}
+	lacking := s.mirror.Lacking()
+	s.noteLag(t.plan.made, lacking.Len())
+	return nil
+}
+
+// look scans the desktop, and plans a round of the pages that the policy chooses.
+func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err error) {
+	defer pace.Begin().End()
+	s := t.sender
+	if err := s.mirror.Scan(false); err != nil {
+		return need, false, err
+	}
+	now, lacking := time.Now(), s.mirror.Lacking()
+	s.noteLag(now, lacking.Len())
+	s.refresh.Look(now, policy.Prospect{Worth: t.goal.worth})
+	if t.plan = (plan{made: now}); !s.mirror.Known() {
+		return s.refresh.Inquiry(), true, nil
+	}
+	var lack policy.Lack
+	var bytes [policy.Fleeting][protocol.Volumes]float64
+	for tier, pages := range t.tiers(lacking) {
+		for v, numbers := range pages {
+			price := &s.prices[tier][v]
+			if !price.Holds(now, len(numbers)) {
+				*price = policy.Price{Pages: len(numbers), At: now}
+				if price.PerPage, err = s.mirror.Price(ctx, protocol.Volume(v), numbers); err != nil {
+					return need, false, err
+				}
+			}
+			bytes[tier][v] = price.PerPage * float64(len(numbers))
+			lack[tier].Pages, lack[tier].Bytes = lack[tier].Pages+len(numbers), lack[tier].Bytes+int64(bytes[tier][v])
+		}
+	}
+	bid, due := s.refresh.Bid(lack)
+	t.plan.lacking, t.plan.sends = lacking.Len(), func(w policy.Warmth) bool { return s.refresh.TierOf(w) <= bid.Through }
+	for v := range protocol.Volumes {
+		t.plan.todo[v] = s.source.Select(v, lacking[v], t.plan.sends)
+		for tier := range bid.Through + 1 {
+			t.plan.perPage[v] += bytes[tier][v] / float64(max(len(t.plan.todo[v]), 1))
+		}
+	}
+	return bid.Need, due, nil
+}
+
+// tiers sorts pages by their chance of lasting, and leaves out those that are not worth copying ahead.
+func (t *transfer) tiers(pages source.Pages) (tiers [policy.Fleeting]source.Pages) {
+	for v := range protocol.Volumes {
+		t.sender.source.Warmths(v, pages[v], func(n page.Number, w policy.Warmth) {
+			if tier := t.sender.refresh.TierOf(w); tier < policy.Fleeting {
+				tiers[tier][v] = append(tiers[tier][v], n)
+			}
+		})
+	}
+	return tiers
+}

@@ -1,0 +1,210 @@
+package send
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// A migration is the part of a transfer that moves the desktop. It carries out what its policy.Move says.
+type migration struct {
+	transfer *transfer
+	policy   policy.Move
+	attempt  *attempt      // nil between attempts
+	gone     time.Time     // when the datagrams so far will have left
+	busy     time.Duration // with the last sprint
+}
+
+// run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
+func (m *migration) run(ctx, turn context.Context) error {
+	t, s := m.transfer, m.transfer.sender
+	s.tracker.follow(t.flow)
+	if err := m.survey(ctx); err != nil {
+		return err
+	}
+	if t.session == nil {
+		release, err := m.connect(ctx, turn)
+		defer release()
+		if err != nil {
+			return err
+		}
+	}
+	s.tracker.copying(t.replicas, m.whole())
+	defer s.source.Hurry(false)
+	if err := m.drive(ctx); err != nil {
+		return err
+	}
+	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
+	t.session.Part()
+	if s.source.Guest() != nil {
+		if err := s.source.Leave(s.mover.ctx, s.mirror.Scanned()[protocol.Memory]); err != nil {
+			s.log.Error("cannot audit the memory that the desktop left, or keep it", "error", err)
+		}
+	}
+	return nil
+}
+
+// connect opens a session once the link is granted. A few moves of each node do so at once, and release lets another do that.
+func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
+	t, s := m.transfer, m.transfer.sender
+	known := s.mirror.Known()
+	if release = func() {}; known {
+		m.want()
+	} else {
+		t.want(m.policy.Need(policy.InquiryBytes))
+	}
+	select {
+	case s.mover.early <- struct{}{}:
+		release = func() { <-s.mover.early }
+	default:
+		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made), errReplan)
+		defer cancel()
+		if err := t.queue(turn); err != nil {
+			return release, err
+		}
+	}
+	exact, err := t.connect(ctx, known && t.nearEnd())
+	if err == nil && (!exact || t.plan.sends != nil || time.Since(t.plan.made) > policy.ShortestLook) {
+		err = m.survey(ctx)
+	}
+	return release, err
+}
+
+// drive acts on each plan in turn, until the desktop has moved.
+func (m *migration) drive(ctx context.Context) error {
+	t := m.transfer
+	stopGauge := sync.OnceFunc(m.watch())
+	defer stopGauge()
+	for err := m.observe(); ; {
+		if err == nil {
+			err = m.act(stopGauge)
+		}
+		if a := m.attempt; a != nil && (err != nil || a.live.Err() != nil) {
+			if err = m.conclude(ctx, err); !errors.Is(err, site.ErrStayed) {
+				return err
+			}
+		}
+		if errors.Is(err, site.ErrStayed) {
+			err = m.stayed(err)
+		}
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		if err = m.survey(t.session.Context()); err == nil {
+			m.busy += time.Since(began)
+			err = m.observe()
+		}
+	}
+}
+
+func (m *migration) act(stopGauge func()) error {
+	prepared := m.attempt != nil && chans.Closed(m.attempt.prepared)
+	if m.attempt != nil && chans.Closed(m.attempt.live.Done()) {
+		return nil
+	}
+	action, err := m.policy.Next(time.Now(), prepared, m.transfer.session.Settled())
+	switch {
+	case err != nil:
+		return protocol.Refuse("%v", err)
+	case action == policy.OpenAttempt:
+		stopGauge()
+		return m.open()
+	case action == policy.SendSprint:
+		return m.sprint()
+	case action == policy.Pause:
+		return m.freeze()
+	}
+	return m.round()
+}
+
+// stayed returns nil if another attempt may be made.
+func (m *migration) stayed(cause error) error {
+	if errors.Is(cause, ledger.ErrFull) { // inside a site, where no keeper was asked for
+		return protocol.Refuse("%v", cause)
+	}
+	p := m.transfer.sender.tracker.update(func(p *Progress) { p.Stage, p.Reason = Copying, cause.Error() })
+	if err := m.policy.Stayed(time.Now(), p.Pauses, cause); err != nil {
+		return protocol.Refuse("%v", err)
+	}
+	return nil
+}
+
+// want tells the schedulers what the plan takes.
+func (m *migration) want() {
+	t := m.transfer
+	t.want(m.policy.Need(t.plan.bytes() + t.plan.later))
+}
+
+// round sends the plan on the stream, and waits until the next should be planned.
+func (m *migration) round() error {
+	t, ctx := m.transfer, m.transfer.session.Context()
+	t.sender.source.Hurry(t.loading)
+	m.want()
+	t.sender.tracker.round(t.plan.lacking)
+	if err := t.sendRound(ctx, policy.Round{Short: m.policy.Short()}); err != nil {
+		return err
+	}
+	if !t.loading && t.nearEnd() {
+		t.loading = true
+		if err := t.session.Send(func(seq uint64) []byte { return protocol.Frames.Frame(protocol.Step{Seq: seq, Load: true}) }); err != nil {
+			return err
+		}
+	}
+	if m.policy.Brief() {
+		if err := t.session.Settle(); err != nil {
+			return err
+		}
+	}
+	loaded := t.session.Loaded()
+	if m.policy.Loaded {
+		loaded = nil
+	}
+	select {
+	case <-time.After(time.Until(m.policy.NextRound(t.loading))):
+	case <-loaded:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// observe tells the policy of the plan.
+func (m *migration) observe() error {
+	t := m.transfer
+	path, err := t.session.Path()
+	if err != nil {
+		return err
+	}
+	o := policy.Outlook{
+		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
+		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
+	}
+	o.Echo, o.Answered = t.session.Echo()
+	m.policy.Observe(o)
+	t.sender.tracker.update(func(p *Progress) {
+		if p.BytesLeft = int64(o.Pages) * page.Size; m.policy.Brief() { // until then, the gauge knows better
+			p.Freeze = m.policy.Freeze()
+		}
+	})
+	return nil
+}
+
+// whole returns what a plain copy of the desktop would send.
+func (m *migration) whole() (bytes int64) {
+	s := m.transfer.sender
+	if s.mirror.Covers(protocol.Disk) {
+		bytes += int64(s.mirror.Scanned()[protocol.Disk].Len()) * page.Size
+	}
+	if s.mirror.Covers(protocol.Memory) {
+		bytes += s.source.Record.Spec.MemoryBytes
+	}
+	return bytes
+}

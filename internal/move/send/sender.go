@@ -1,0 +1,192 @@
+package send
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/session"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// errReplan ends a wait, because the goal has changed or it is time to look at the desktop again.
+var errReplan = errors.New("the plan is out of date")
+
+// A sender keeps one copy of a desktop close to the original.
+type sender struct {
+	mover   *Mover
+	source  *source.Source
+	to      target
+	log     *slog.Logger
+	ctx     context.Context
+	cancel  context.CancelFunc
+	changed chan struct{}
+	lag     atomic.Pointer[Lag]
+	tracker tracker
+
+	// These belong to the sender's goroutine.
+	route   *session.Route
+	mirror  *source.Mirror
+	refresh policy.Refresh
+	prices  [policy.Fleeting][protocol.Volumes]policy.Price
+	retries policy.Retries
+
+	mu       sync.Mutex
+	goal     goal
+	withdraw context.CancelFunc // ends the transfer under way
+	replan   func()             // ends its wait for the link
+}
+
+func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
+	record := d.source.Record
+	s := &sender{
+		mover: m, source: d.source, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
+		route: m.streams.Route(to.site, to.node, left.node), mirror: d.source.Mirror(to.site, left.trees),
+		refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
+		goal:    g, withdraw: func() {}, replan: func() {},
+	}
+	s.ctx, s.cancel = context.WithCancel(d.ctx)
+	s.lag.Store(new(Lag))
+	s.tracker.from, s.tracker.to = m.cfg.Self.Site(), to.site
+	s.tracker.reset(g)
+	return s
+}
+
+// aim changes the goal. A copy ahead that is under way becomes the move that it was for.
+func (s *sender) aim(g goal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was := s.goal
+	if s.goal = g; g.move == was.move && g.worth == was.worth && g.held == was.held {
+		return
+	}
+	if g.move != was.move {
+		s.tracker.reset(g)
+	}
+	if g.idle() || was.move != "" && g.move != was.move {
+		s.withdraw()
+	}
+	if g.held != "" {
+		s.tracker.hold(g.held)
+	}
+	s.replan()
+	chans.Signal(s.changed)
+}
+
+func (s *sender) aimed() goal {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.goal
+}
+
+// turn returns the goal, and a context that ends with errReplan when that changes.
+func (s *sender) turn(ctx context.Context) (goal, context.Context, func()) {
+	turn, cancel := context.WithCancelCause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replan = func() { cancel(errReplan) }
+	return s.goal, turn, s.replan
+}
+
+// rest waits for the time to pass or the goal to change, and reports whether the sender should go on.
+func (s *sender) rest(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-s.changed:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *sender) run() {
+	var last goal
+	for wait := time.Duration(0); s.rest(wait); {
+		if site := s.mover.cfg.Site; s.aimed().worth == ledger.Hinted { // a hint runs out with no change to the ledger
+			site.Do(func() { s.mover.Changed(site.Agent.State().Desktop(s.source.Record.Name)) })
+		}
+		g, err := s.transfer()
+		if err == nil || g.move != last.move {
+			s.retries = policy.Retries{}
+		}
+		switch last = g; {
+		case g.idle():
+			wait = time.Hour
+		case errors.Is(err, context.Canceled):
+			wait = 0
+		case err == nil:
+			wait = max(time.Until(s.refresh.NextLook(false)), policy.ShortestLook)
+		default:
+			wait = s.failed(g, err)
+		}
+	}
+}
+
+// failed returns how soon to try again.
+func (s *sender) failed(g goal, err error) time.Duration {
+	failure, outcome := policy.Broken, ledger.Failed
+	if r, _ := errors.AsType[protocol.Refusal](err); r.Held {
+		failure = policy.Held
+	} else if r.Final {
+		failure, outcome = policy.Declined, ledger.Refused
+	}
+	sent := s.tracker.update(func(*Progress) {}).BytesSent
+	if g.move == "" {
+		if failure == policy.Declined {
+			s.log.Info("a site will not keep a standby", "reason", err)
+		} else {
+			s.log.Debug("copying ahead broke off", "error", err)
+		}
+		return s.retries.Refresh(time.Now(), failure, sent)
+	}
+	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
+	if giveUp { // if the ledger is busy, the move is tried again and ends later
+		s.log.Warn("a move has ended without arriving", "move", g.move, "reason", err)
+		_ = s.mover.cfg.Site.Apply(s.ctx, ledger.EndMove{Name: s.source.Record.Name, ID: g.move, Outcome: outcome, Reason: err.Error(), Report: s.report()})
+		return wait
+	}
+	if failure == policy.Broken {
+		s.log.Info("a transfer broke off, and will be tried again", "error", err)
+	}
+	s.tracker.broke(err.Error(), failure == policy.Held)
+	return wait
+}
+
+// transfer makes one, and returns the goal that its error is about. A site that refuses a standby may yet take the move.
+func (s *sender) transfer() (goal, error) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.mu.Lock()
+	t := &transfer{sender: s, goal: s.goal}
+	s.withdraw = cancel
+	s.mu.Unlock()
+	if t.goal.idle() {
+		return t.goal, nil
+	}
+	err := t.run(ctx)
+	if ctx.Err() != nil {
+		err = context.Canceled
+	}
+	return t.goal, err
+}
+
+func (s *sender) report() ledger.Report {
+	p := s.tracker.describe("")
+	r, cfg := p.Report(), s.mover.cfg
+	r.FromReplicas, r.ToReplicas = protocol.HostFirst(cfg.Self, cfg.Site.Record(s.source.Record.Name)), p.Destination
+	return r
+}
+
+// noteLag records that the standby lacks so many pages of a scan.
+func (s *sender) noteLag(scanned time.Time, pages int) {
+	if s.mirror.Known() {
+		s.lag.Store(&Lag{Bytes: int64(pages) * page.Size, At: scanned, Roots: s.mirror.Roots()})
+	}
+}

@@ -1,0 +1,97 @@
+package send
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// survey scans the desktop, and plans a move's next round. A long one leaves out the pages that keep changing.
+func (m *migration) survey(ctx context.Context) (err error) {
+	t, s := m.transfer, m.transfer.sender
+	if err := m.checkpoint(ctx); err != nil {
+		return err
+	}
+	if err := s.mirror.Scan(m.policy.Short()); err != nil {
+		return err
+	}
+	last, all := t.plan, plan{made: time.Now(), todo: s.mirror.Lacking()}
+	all.lacking = all.todo.Len()
+	for v := range protocol.Volumes {
+		if all.perPage[v] = t.spent[v].take(); !policy.Recent(all.made, last.made) || last.sends != nil || all.perPage[v] == 0 {
+			if all.perPage[v], err = s.mirror.Price(ctx, v, all.todo[v]); err != nil {
+				return err
+			}
+		}
+	}
+	if t.plan = all; !policy.LongRound(all.bytes(), t.capacity()) {
+		return nil
+	}
+	cold := all
+	cold.sends = func(w policy.Warmth) bool { return !w.Hot(time.Now()) }
+	for v := range protocol.Volumes {
+		cold.todo[v] = s.source.Select(v, all.todo[v], cold.sends)
+	}
+	if cold.later = all.bytes() - cold.bytes(); policy.LongRound(cold.bytes(), t.capacity()) {
+		t.plan = cold
+	}
+	return nil
+}
+
+// checkpoint has an emulator save its devices into memory, once there is a session to send them in.
+func (m *migration) checkpoint(ctx context.Context) error {
+	began, e := time.Now(), m.transfer.sender.source.Guest().Emulator()
+	if e == nil || m.transfer.session == nil || !m.policy.WantsCheckpoint(began) {
+		return nil
+	}
+	err := e.Checkpoint(ctx)
+	m.policy.Checkpointed(time.Now(), time.Since(began))
+	return err
+}
+
+// watch scans a moving desktop through its long rounds. That shows which pages are hot, and refuses a runaway early.
+func (m *migration) watch() (stop func()) {
+	t := m.transfer
+	if t.sender.source.Guest() == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(t.session.Context())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		var g source.Gauge
+		for began := time.Now(); clock.Sleep(ctx, policy.GaugeWindow) == nil; {
+			if g.Rests(time.Since(began), t.flow.Status()) {
+				g.Restart()
+			} else if err := t.read(ctx, &g); ctx.Err() == nil {
+				t.session.Fail(err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
+}
+
+// read ends one of a gauge's windows.
+func (t *transfer) read(ctx context.Context, g *source.Gauge) error {
+	changed, window, err := g.Measure(ctx, t.sender.source)
+	if err != nil || window == 0 {
+		return err
+	}
+	status, pages := t.flow.Status(), int64(len(changed))
+	path, _ := t.session.Path() // if the stream has broken, so has the session
+	t.sender.tracker.update(func(p *Progress) {
+		p.DirtyRate, p.Freeze = int64(float64(pages*page.Size)/window.Seconds()), policy.FreezeOnceConverged(pages, pages*g.Typical(), path, status)
+	})
+	if err := g.Judge(pages, window, status.Ceiling); err != nil {
+		return protocol.Refuse("%v", err)
+	}
+	return nil
+}

@@ -1,0 +1,342 @@
+// Package session is the sending end of conversations with receivers: finding a desktop's keeper, and the steps on the stream to it.
+package session
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+const (
+
+	// EncodeAhead is how many steps may be encoded while one is being written.
+	EncodeAhead = 2
+
+	// mostQueued bounds the steps that wait to be written, however small they are.
+	mostQueued = 64
+
+	// partWithin bounds the goodbye, which only saves the next session a new stream.
+	partWithin = 2 * time.Second
+)
+
+// A Session is the sending end of one conversation with a receiver.
+type Session struct {
+	streams *Streams
+	stream  *stream
+	flow    *uplink.Flow
+	ctx     context.Context // ends with the session
+	cancel  context.CancelCauseFunc
+	detach  func() bool // keeps the stream open past that
+	answers chan any
+	queue   chan func() []byte // gives each step's frame, once it is encoded
+	news    chan struct{}      // a step has been encoded, written or applied
+	loaded  chan struct{}      // closed once the receiver has loaded the memory
+	workers sync.WaitGroup
+	seq     uint64
+	skipped []protocol.Step // numbered, and not yet on the stream
+	echoes  echoes
+
+	mu       sync.Mutex
+	written  uint64 // the last step that has been, whole
+	acked    uint64
+	encoding int // steps
+	backlog  int // bytes that are encoded, and not yet written
+	hung     *time.Timer
+}
+
+func newSession(ctx context.Context, streams *Streams, st *stream, flow *uplink.Flow) *Session {
+	s := &Session{streams: streams, stream: st, flow: flow, answers: make(chan any, 1), queue: make(chan func() []byte, mostQueued), news: make(chan struct{}, 1), loaded: make(chan struct{})}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.detach = context.AfterFunc(s.ctx, func() { st.Close() })
+	s.hung = time.AfterFunc(time.Hour, func() { s.cancel(fmt.Errorf("%s does not answer", st.to)) })
+	s.hung.Stop()
+	s.workers.Go(func() { s.Fail(s.read()) })
+	s.workers.Go(func() { s.Fail(s.write()) })
+	return s
+}
+
+// Context returns one that ends with the session.
+func (s *Session) Context() context.Context { return s.ctx }
+
+// Loaded returns a channel that is closed once the receiver has loaded the memory.
+func (s *Session) Loaded() <-chan struct{} { return s.loaded }
+
+// Go runs work that Close waits for.
+func (s *Session) Go(work func()) { s.workers.Go(work) }
+
+// Path returns what the stream has measured.
+func (s *Session) Path() (policy.Path, error) {
+	stats, err := s.stream.Stats()
+	if err != nil {
+		err = cmp.Or(context.Cause(s.ctx), err)
+	}
+	return policy.Path(stats), err
+}
+
+// Fail ends the session, unless err is nil.
+func (s *Session) Fail(err error) {
+	if err != nil {
+		s.cancel(err)
+	}
+}
+
+// Close ends the session, if it has not ended.
+func (s *Session) Close() {
+	s.cancel(nil)
+	s.workers.Wait()
+	s.hung.Stop()
+}
+
+// Part says goodbye and closes the session. It reports whether the receiver has applied all that was sent.
+func (s *Session) Part() bool {
+	defer s.Close()
+	ctx, cancel := context.WithTimeout(s.ctx, partWithin)
+	defer cancel()
+	if s.Flush(ctx) != nil {
+		return false
+	}
+	answer, _ := s.ask(protocol.Bye{})
+	if answer != any(protocol.Farewell{}) {
+		return false
+	}
+	s.recycle()
+	return true
+}
+
+// recycle closes a session that the receiver has ended, and keeps its stream for another.
+func (s *Session) recycle() {
+	reusable := s.detach()
+	if s.Close(); reusable {
+		s.streams.put(s.stream)
+	}
+}
+
+func (s *Session) read() error {
+	for {
+		frame, err := protocol.Frames.ReadFrame(s.stream)
+		switch frame := frame.(type) {
+		case nil:
+			return fmt.Errorf("read from %s: %w", s.stream.to, err)
+		case protocol.Refusal:
+			return frame
+		case protocol.Applied:
+			s.note(frame)
+		case protocol.Missed:
+			if resend := s.echoes.resender(frame.Seq); resend != nil {
+				s.workers.Go(resend)
+			}
+		case protocol.Loaded:
+			if !chans.Closed(s.loaded) {
+				close(s.loaded)
+			}
+		default:
+			select {
+			case s.answers <- frame:
+			case <-s.ctx.Done():
+			}
+			switch frame.(type) {
+			case protocol.Redirect, protocol.Farewell:
+				return nil
+			}
+		}
+	}
+}
+
+func (s *Session) note(a protocol.Applied) {
+	s.echoes.hear(a.Seq, time.Now())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.acked = a.Seq
+	chans.Signal(s.news)
+	if s.hung.Stop(); s.acked < s.written {
+		s.hung.Reset(protocol.SilentAtMost)
+	}
+}
+
+func (s *Session) write() error {
+	for seq := uint64(1); ; seq++ {
+		var encoded func() []byte
+		select {
+		case encoded = <-s.queue:
+		case <-s.ctx.Done():
+			return nil
+		}
+		frame := encoded()
+		if err := s.flow.Write(s.ctx, s.stream.Conn, frame); err != nil {
+			return fmt.Errorf("write to %s: %w", s.stream.to, err)
+		}
+		s.mu.Lock()
+		s.backlog -= len(frame)
+		if s.written = seq; s.acked == seq-1 {
+			s.hung.Reset(protocol.SilentAtMost)
+		}
+		s.mu.Unlock()
+		chans.Signal(s.news)
+	}
+}
+
+// Skip numbers a step that goes by another way. The stream makes sure of it before it carries anything else.
+func (s *Session) Skip(st protocol.Step) protocol.Step {
+	s.seq++
+	st.Seq = s.seq
+	s.skipped = append(s.skipped, st)
+	return st
+}
+
+// Expect times the answer to a skipped step, which would come at due if the path had no length and no queue.
+// Unless resend is nil, it is called at most once, if the receiver misses the step.
+func (s *Session) Expect(seq uint64, due time.Time, resend func()) {
+	s.echoes.expect(echo{seq, due, resend})
+}
+
+// Echo returns the latest round trip of an expected answer, or the wait for one that is later still, and whether any has come.
+func (s *Session) Echo() (trip time.Duration, answered bool) { return s.echoes.trip(time.Now()) }
+
+// CatchUp queues the skipped steps, or just the numbers of those that the receiver has applied by their turn.
+func (s *Session) CatchUp() error {
+	for len(s.skipped) > 0 {
+		st := s.skipped[0]
+		s.skipped = s.skipped[1:]
+		s.mu.Lock()
+		if s.acked >= st.Seq {
+			st = protocol.Step{Seq: st.Seq}
+		}
+		s.mu.Unlock()
+		if err := s.enqueue(func() []byte { return protocol.Frames.Frame(st) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Send queues the next step. Its frame is made meanwhile, by a call of encode from another goroutine.
+func (s *Session) Send(encode func(seq uint64) []byte) error {
+	if err := s.CatchUp(); err != nil {
+		return err
+	}
+	s.echoes.forget()
+	s.seq++
+	seq := s.seq
+	return s.enqueue(func() []byte { return encode(seq) })
+}
+
+func (s *Session) enqueue(encode func() []byte) error {
+	s.mu.Lock()
+	s.encoding++
+	s.mu.Unlock()
+	encoded := sync.OnceValue(func() []byte {
+		frame := encode()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.encoding, s.backlog = s.encoding-1, s.backlog+len(frame)
+		chans.Signal(s.news)
+		return frame
+	})
+	s.workers.Go(func() { encoded() })
+	select {
+	case s.queue <- encoded:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+// Flush waits until every step has been written.
+func (s *Session) Flush(ctx context.Context) error {
+	return s.until(ctx, func() bool { return s.reached(&s.written) })
+}
+
+// Settle waits until every step has been applied.
+func (s *Session) Settle() error { return s.until(s.ctx, s.Settled) }
+
+// Settled reports whether every step has been applied.
+func (s *Session) Settled() bool { return s.reached(&s.acked) }
+
+// Backlog returns the bytes that are encoded, and not yet written.
+func (s *Session) Backlog() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(s.backlog)
+}
+
+func (s *Session) reached(count *uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return *count >= s.seq
+}
+
+// Room waits until another step should be encoded: soon enough to keep the link busy, or while fewer than so many bytes wait for it.
+func (s *Session) Room(ctx context.Context, bytes int64) error {
+	return s.until(ctx, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.seq-s.written <= EncodeAhead || s.encoding <= EncodeAhead && int64(s.backlog) < bytes
+	})
+}
+
+func (s *Session) until(ctx context.Context, ok func() bool) error {
+	if err := s.CatchUp(); err != nil {
+		return err
+	}
+	for !ok() {
+		select {
+		case <-s.news:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+	return nil
+}
+
+// ask sends a frame outside the schedule, and returns its answer. Every step must have been written.
+func (s *Session) ask(frame any) (any, error) {
+	if _, err := s.stream.Write(protocol.Frames.Frame(frame)); err != nil {
+		s.cancel(fmt.Errorf("write to %s: %w", s.stream.to, err))
+	}
+	for {
+		select {
+		case answer := <-s.answers:
+			if _, more := answer.(protocol.Working); !more {
+				return answer, nil
+			}
+		case <-time.After(protocol.SilentAtMost):
+			return nil, fmt.Errorf("%s does not answer", s.stream.to)
+		case <-s.ctx.Done():
+			return nil, context.Cause(s.ctx)
+		}
+	}
+}
+
+// Learn returns the receiver's tree of a volume. It costs little where that is like the guess, and nothing if it is the guess.
+// The answers come the other way, but they keep to the flow's rate, and so wait for its turn.
+func (s *Session) Learn(v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error) {
+	descent := hashtree.NewDescent(guess, root)
+	for branches := descent.Next(protocol.MaxBranches); len(branches) > 0; branches = descent.Next(protocol.MaxBranches) {
+		status, err := s.flow.Await(s.ctx)
+		if err != nil {
+			return nil, err
+		}
+		next := time.Now().Add(policy.OnLink(int64(len(branches)*hashtree.Fanout*len(page.Hash{})), status.Rate))
+		answer, err := s.ask(protocol.Describe{Volume: v, Branches: branches})
+		d, ok := answer.(protocol.Described)
+		if !ok {
+			return nil, protocol.Unexpected(answer, err)
+		}
+		if err := cmp.Or(descent.Answer(d.Children), clock.Sleep(s.ctx, time.Until(next))); err != nil {
+			return nil, err
+		}
+	}
+	return descent.Tree(), nil
+}

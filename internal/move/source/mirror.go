@@ -1,0 +1,174 @@
+package source
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// A Mirror is what a receiver holds once it has applied all that was sent. Between sessions it is only a good guess.
+// It covers one desktop, so that what a transfer costs says nothing about another user's data.
+// One goroutine at a time may use it, once its source is open.
+type Mirror struct {
+	source *Source
+	local  bool
+	known  bool
+	theirs contents
+	ours   protocol.Trees // as of the last scan
+}
+
+// Pages lists some pages of each volume, in ascending order.
+type Pages [protocol.Volumes][]page.Number
+
+// Len counts them.
+func (p *Pages) Len() int { return len(p[protocol.Disk]) + len(p[protocol.Memory]) }
+
+// Mirror returns one for a receiver at a site. If held lacks a volume, the receiver is taken to hold nothing until it says.
+func (s *Source) Mirror(to cluster.Site, held protocol.Trees) *Mirror {
+	m := &Mirror{source: s, local: to == s.cfg.Self.Site(), known: true, theirs: contents{trees: held}}
+	for v, size := range [...]int64{protocol.Disk: s.Record.Spec.DiskBytes, protocol.Memory: s.Record.Spec.MemoryBytes} {
+		if held[v] == nil {
+			m.theirs.trees[v], m.known = hashtree.New(page.Count(size)), m.known && !m.Covers(protocol.Volume(v))
+		}
+	}
+	return m
+}
+
+// Covers reports whether a volume is sent. Inside a site, the disk's own replication does that work (X1).
+func (m *Mirror) Covers(v protocol.Volume) bool {
+	if v == protocol.Disk {
+		return !m.local
+	}
+	return !m.source.Record.Stopped
+}
+
+// Known reports whether the receiver has ever said what it holds.
+func (m *Mirror) Known() bool { return m.known }
+
+// Scan reads the desktop's hashes, as Source.Scan does.
+func (m *Mirror) Scan(hurry bool) (err error) {
+	m.ours, err = m.source.Scan(hurry)
+	return err
+}
+
+// Scanned returns the desktop's hashes as of the last scan.
+func (m *Mirror) Scanned() protocol.Trees { return m.ours }
+
+// Roots returns those of the receiver's trees. One is Absent for a volume that is not sent.
+func (m *Mirror) Roots() (roots [protocol.Volumes]page.Hash) {
+	for v := range protocol.Volumes {
+		if m.Covers(v) {
+			roots[v] = m.theirs.trees[v].Root()
+		}
+	}
+	return roots
+}
+
+// Lacking returns the pages in which the receiver differs from the last scan.
+func (m *Mirror) Lacking() (lacking Pages) {
+	for v := range protocol.Volumes {
+		if m.Covers(v) {
+			lacking[v] = slices.Collect(hashtree.Diff(m.ours[v], m.theirs.trees[v]))
+		}
+	}
+	return lacking
+}
+
+// A Learner returns a receiver's tree, at a cost that depends on how far that is from a guess.
+type Learner func(v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error)
+
+// Correct makes the mirror exact, given the receiver's roots, and reports whether it already was.
+func (m *Mirror) Correct(roots [protocol.Volumes]page.Hash, learn Learner) (exact bool, err error) {
+	exact = m.known
+	for v := range protocol.Volumes {
+		if !m.Covers(v) || m.theirs.trees[v].Root() == roots[v] {
+			continue
+		}
+		tree, err := learn(v, m.guess(v), roots[v])
+		if err != nil {
+			return false, err
+		}
+		m.theirs.adopt(v, tree)
+		exact = false
+	}
+	m.known = true
+	return exact, nil
+}
+
+// guess prefers the shadow to the desktop itself, since that is usually the very copy that the receiver holds.
+func (m *Mirror) guess(v protocol.Volume) *hashtree.Tree {
+	if m.known && m.theirs.trees[v].Len() > 0 {
+		return m.theirs.trees[v]
+	}
+	if v == protocol.Memory {
+		if shadow := m.source.shadow.Tree(); shadow.Len() > 0 {
+			return shadow
+		}
+	}
+	return m.ours[v]
+}
+
+// Pack reads pages, each with what the receiver has that is like it.
+func (m *Mirror) Pack(ctx context.Context, v protocol.Volume, numbers []page.Number) (*Parcel, error) {
+	m.theirs.prepare()
+	return m.source.pack(ctx, &m.theirs, v, numbers)
+}
+
+// Price returns what one of the pages takes on the link, from an even sample.
+func (m *Mirror) Price(ctx context.Context, v protocol.Volume, numbers []page.Number) (float64, error) {
+	sample := make([]page.Number, policy.Samples(len(numbers)))
+	if len(sample) == 0 {
+		return 0, nil
+	}
+	for i := range sample {
+		sample[i] = numbers[(2*i+1)*len(numbers)/(2*len(sample))]
+	}
+	p, err := m.Pack(ctx, v, sample)
+	if err != nil {
+		return 0, err
+	}
+	defer p.Release()
+	return float64(len(codec.Encode(nil, p.pages, codec.Fast))) / float64(len(sample)), nil
+}
+
+// Take packs pages to be sent, and from then on counts them as the receiver's. Splices take long to find, so only long rounds ask for them.
+func (m *Mirror) Take(ctx context.Context, v protocol.Volume, numbers []page.Number, splices bool) (*Parcel, error) {
+	p, err := m.Pack(ctx, v, numbers)
+	if err != nil {
+		return nil, err
+	}
+	if splices && m.source.guest != nil {
+		m.splicer()(p)
+	}
+	for i, n := range numbers {
+		m.theirs.set(v, n, p.hashes[i])
+	}
+	return p, nil
+}
+
+// Based sets apart the pages of memory that were blocks of the image at the last scan. A long round
+// sends those without reading them again: if one has changed since, the next scan will show it.
+func (m *Mirror) Based(numbers []page.Number) (based []codec.Page, own []page.Number) {
+	for _, n := range numbers {
+		h := m.ours[protocol.Memory].Get(n)
+		if block, ok := m.source.image.Find(h); ok {
+			based = append(based, codec.Page{Number: n, Hash: h, Same: codec.Ref{Source: codec.Base, Number: block}})
+		} else {
+			own = append(own, n)
+		}
+	}
+	return based, own
+}
+
+// TakeBased counts such pages as the receiver's.
+func (m *Mirror) TakeBased(based []codec.Page) {
+	for _, p := range based {
+		m.theirs.set(protocol.Memory, p.Number, p.Hash)
+	}
+}

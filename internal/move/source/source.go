@@ -1,0 +1,207 @@
+// Package source reads a running desktop for those who send it: its hashes, its pages, which of them keep changing,
+// and what each takes to describe to a receiver.
+package source
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
+	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/move/standby"
+	"github.com/driftdesk/driftdesk/internal/policy"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const readChunk = 32 // pages
+
+// A Source is one epoch of a desktop that this node hosts. It is safe for concurrent use once open.
+type Source struct {
+	Record *ledger.Desktop // as it was early in the epoch
+
+	cfg     move.Config
+	ctx     context.Context
+	working sync.WaitGroup
+
+	opening  sync.Mutex
+	image    *image.Image
+	overlay  *replica.Replica
+	guest    *machine.Machine // nil for a stopped desktop
+	shadow   *standby.Memory  // holds pages as they were last sent
+	releases []func()
+
+	index atomic.Pointer[codec.Index] // of what receivers hold, from the first round that is worth one
+
+	scanning sync.Mutex
+	last     protocol.Trees
+	heat     [protocol.Volumes]policy.Heat
+}
+
+// New returns a source that takes nothing until it is opened. Its background work ends with ctx.
+func New(ctx context.Context, cfg move.Config, record *ledger.Desktop) *Source {
+	return &Source{Record: record, cfg: cfg, ctx: ctx}
+}
+
+// Open takes hold of the desktop, unless that has been done.
+func (s *Source) Open(ctx context.Context) (err error) {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.overlay != nil {
+		return nil
+	}
+	if s.image, err = s.cfg.Depot.Readable(ctx, s.Record.Spec.Layers); err != nil {
+		return err
+	}
+	var overlay *replica.Replica
+	var guest *machine.Machine
+	s.cfg.Site.Do(func() {
+		if h := s.cfg.Site.Agent.Hosting(s.Record.Name); h.Epoch == s.Record.Epoch {
+			guest, _ = h.Machine.(*machine.Machine)
+			overlay = s.cfg.Site.Agent.Replica(s.Record.Name)
+		}
+	})
+	errGone := errors.New("the desktop is not running at the source")
+	if overlay == nil || guest == nil && !s.Record.Stopped {
+		return errGone
+	}
+	if guest != nil {
+		shadow, release, err := s.cfg.Shelf.Take(ctx, s.Record.Name, s.Record.Spec, s.image)
+		if err != nil {
+			return err
+		}
+		let, ok := guest.Hold()
+		if !ok {
+			release()
+			return errGone
+		}
+		s.shadow, s.releases = shadow, []func(){let, release}
+	}
+	s.overlay, s.guest = overlay, guest
+	return nil
+}
+
+// Close lets go of the desktop. The context must have ended, and no call may be under way.
+func (s *Source) Close() {
+	s.working.Wait()
+	for _, release := range s.releases {
+		release()
+	}
+}
+
+// Guest returns the desktop's process, or nil if it is stopped.
+func (s *Source) Guest() *machine.Machine { return s.guest }
+
+// Hurry says whether a move is near its end, when the same pages are sent again and again.
+func (s *Source) Hurry(on bool) {
+	if s.guest != nil {
+		s.shadow.Hurry(on)
+	}
+}
+
+// Hello returns the start of a session's first frame.
+func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
+	r := s.Record
+	return protocol.Hello{Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+}
+
+// Scan returns the desktop's hashes, and notes which pages keep changing unless it is in a hurry.
+func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
+	if s.cfg.Site.Do(func() { now[protocol.Disk] = s.overlay.Tree() }); now[protocol.Disk] == nil {
+		return now, context.Canceled
+	}
+	if s.guest != nil {
+		if now[protocol.Memory], err = s.guest.Scan(); err != nil {
+			return now, err
+		}
+	}
+	if hurry {
+		return now, nil
+	}
+	for v, last := range s.last {
+		if last != nil {
+			s.heat[v].Note(time.Now(), hashtree.Diff(last, now[v]))
+		}
+	}
+	s.last = now
+	return now, nil
+}
+
+// Warmths calls f with the history of each of the pages.
+func (s *Source) Warmths(v protocol.Volume, numbers []page.Number, f func(page.Number, policy.Warmth)) {
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
+	for _, n := range numbers {
+		f(n, s.heat[v].Of(n))
+	}
+}
+
+// Select returns those of the pages whose history passes a test.
+func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(policy.Warmth) bool) (selected []page.Number) {
+	s.Warmths(v, numbers, func(n page.Number, w policy.Warmth) {
+		if test(w) {
+			selected = append(selected, n)
+		}
+	})
+	return selected
+}
+
+// read returns pages end to end in a borrowed buffer, with their hashes. It hashes what it has read, since the desktop may have written after the scan.
+func (s *Source) read(ctx context.Context, v protocol.Volume, numbers []page.Number) ([]page.Hash, []byte, error) {
+	hashes, content := make([]page.Hash, len(numbers)), page.Borrow(len(numbers))
+	return hashes, content, parallel.Chunks(len(numbers), readChunk, func(from, to int) error {
+		buf := content[from*page.Size : to*page.Size]
+		if v == protocol.Memory {
+			err := s.guest.Read(numbers[from:to], buf)
+			for i := range to - from {
+				hashes[from+i] = machine.Sum(page.At(buf, i))
+			}
+			return err
+		}
+		return s.cfg.Site.ReadReplica(ctx, s.overlay, func(st *store.Store) error {
+			blocks, err := st.Get(numbers[from:to])
+			for i, block := range blocks {
+				if hashes[from+i] = block.Hash; block.Hash == page.Absent {
+					clear(page.At(buf, i))
+				}
+				err = errors.Join(err, block.Unpack(page.At(buf, i)))
+			}
+			return err
+		})
+	})
+}
+
+// Leave follows a move away. It audits the paused memory in full against the tree that the cutover
+// checked, since a tree misses what the tracker missed, and leaves that memory behind as a standby.
+func (s *Source) Leave(ctx context.Context, sent *hashtree.Tree) error {
+	actual, err := s.guest.Audit()
+	if err != nil {
+		return err
+	}
+	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {
+		hashes, content, err := s.read(ctx, protocol.Memory, numbers)
+		if err != nil {
+			return err
+		}
+		s.shadow.Put(numbers, hashes, content)
+		page.Return(content)
+	}
+	if actual.Root() != sent.Root() {
+		return errors.New("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write")
+	}
+	return nil
+}

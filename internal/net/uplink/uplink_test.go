@@ -1,0 +1,160 @@
+package uplink
+
+import (
+	"context"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+const mib = 1 << 20
+
+func goodput(mbit int64) int64 { return policy.Uplink{Rate: mbit * policy.Mbit}.Goodput() }
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// A mesh is sites a, b and c, of two nodes each. Their uplinks have 100, 50 and 100 Mbit/s.
+type mesh struct {
+	t     *testing.T
+	links map[cluster.Node]*Link
+
+	mu   sync.Mutex
+	dead map[cluster.Node]bool // a site's first node that is not schedules it
+}
+
+func newMesh(t *testing.T) *mesh {
+	m := &mesh{t: t, links: map[cluster.Node]*Link{}, dead: map[cluster.Node]bool{}}
+	for site, mbit := range map[cluster.Node]int64{"a": 100, "b": 50, "c": 100} {
+		for _, self := range []cluster.Node{site + "/1", site + "/2"} {
+			m.links[self] = New(Config{
+				Self: self,
+				Send: func(to cluster.Node, payload []byte) {
+					if m.up(self) && m.up(to) {
+						m.links[to].Receive(self, payload)
+					}
+				},
+				Site: func() (cluster.Node, policy.Uplink) {
+					settings := policy.Uplink{Rate: mbit * policy.Mbit, CopyAhead: true}
+					if m.up(site + "/1") {
+						return site + "/1", settings
+					}
+					return site + "/2", settings
+				},
+			})
+		}
+	}
+	var running sync.WaitGroup
+	for _, l := range m.links {
+		running.Go(func() { assert.NoError(t, l.Run(t.Context())) })
+	}
+	t.Cleanup(running.Wait)
+	return m
+}
+
+func (m *mesh) up(node cluster.Node) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.dead[node]
+}
+
+func (m *mesh) kill(node cluster.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dead[node] = true
+}
+
+func (m *mesh) move(from, to cluster.Node, bytes int64) (f *Flow, done func()) {
+	f = m.links[from].Open(to)
+	f.Want(policy.Need{Class: policy.MoveClass, Bytes: bytes}, time.Now())
+	done = sync.OnceFunc(f.Close)
+	m.t.Cleanup(done)
+	return f, done
+}
+
+func (m *mesh) await(f *Flow, ok func(policy.Status) bool) {
+	m.t.Helper()
+	require.Eventually(m.t, func() bool { return ok(f.Status()) }, time.Minute, time.Millisecond)
+}
+
+func TestAFlowGetsTheLesserOfItsTwoUplinks(t *testing.T) {
+	m := newMesh(t)
+	for _, ends := range [][2]cluster.Node{{"a/2", "b/2"}, {"b/1", "c/1"}} {
+		f, _ := m.move(ends[0], ends[1], 100*mib)
+		m.await(f, func(s policy.Status) bool { return s.Rate == goodput(50) && s.Ceiling == s.Rate })
+	}
+}
+
+func TestFlowsFromTwoSitesQueueAtTheirDestinationAndOutliveItsScheduler(t *testing.T) {
+	m := newMesh(t)
+	first, done := m.move("a/1", "b/2", 100*mib)
+	second, _ := m.move("c/2", "b/2", 900*mib)
+	m.await(first, func(s policy.Status) bool { return s.Rate > 0 })
+	m.await(second, func(s policy.Status) bool { return s.Known && s.Rate == 0 && s.Place == 1 && s.Wait > 0 })
+	m.kill("b/1")
+	done()
+	m.await(second, func(s policy.Status) bool { return s.Rate > 0 && s.Place == 0 })
+}
+
+func TestAFlowNeedsAGrantOnlyBetweenSites(t *testing.T) {
+	m := newMesh(t)
+	m.kill("a/1")
+	local, _ := m.move("a/1", "a/2", mib)
+	remote, _ := m.move("a/1", "b/1", mib)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := local.Await(ctx)
+	require.NoError(t, err)
+	_, err = remote.Await(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestUsersTrafficIsScheduledAtBothOfItsUplinksWhileItLasts(t *testing.T) {
+	m := newMesh(t)
+	counted := func() (int64, int64) {
+		out, _, _ := m.links["a/1"].Load()
+		_, in, _ := m.links["b/1"].Load()
+		return out.Classes[policy.UserClass], in.Classes[policy.UserClass]
+	}
+	require.Eventually(t, func() bool {
+		admitted, advice := m.links["a/2"].Admit("alice", "b/2", 8*mib)
+		return !admitted && advice == goodput(50) && min(counted()) > 0
+	}, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return max(counted()) == 0 }, time.Minute, time.Millisecond)
+}
+
+func FuzzMessages(f *testing.F) {
+	for _, msg := range []any{
+		policy.Grant{Rate: -1, Capacity: math.MinInt64, Quiet: math.MaxInt64},
+		policy.Demand{Seq: 1, Need: policy.Need{Class: policy.MoveClass, Bytes: mib}, Limit: mib, Sample: &policy.Sample{Queue: time.Second, Delivered: mib, Blocked: true}},
+		policy.Demand{Seq: 1, Need: policy.Need{Bytes: math.MaxInt64}, Limit: math.MaxInt64},
+		policy.Demand{Seq: 1, Need: policy.Need{Floor: -mib, Worth: math.NaN()}},
+		policy.Demand{Seq: 1, Limit: -mib},
+	} {
+		f.Add(messages.Append(nil, msg))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		usual := policy.Uplink{Rate: 100 * policy.Mbit, CopyAhead: true}
+		l := New(Config{Self: "a/1", Site: func() (cluster.Node, policy.Uplink) { return "a/1", usual }})
+		l.flows[0] = &Flow{changed: make(chan struct{})}
+		l.Receive("b/1", payload)
+		for _, s := range []*policy.Schedule{&l.up, &l.down} {
+			s.Take(clock.Now(), policy.Demand{Flow: policy.FlowID{Node: "a/2"}, Seq: math.MaxUint64, Need: policy.Need{Class: policy.AheadClass, Bytes: mib}, Limit: mib})
+			var offered int64
+			for _, g := range s.Plan(clock.Now(), usual) {
+				require.GreaterOrEqual(t, g.Rate, int64(0))
+				require.LessOrEqual(t, g.Rate, usual.Goodput())
+				offered += g.Rate
+			}
+			require.Positive(t, offered, "the link is idle")
+		}
+	})
+}

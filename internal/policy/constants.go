@@ -1,0 +1,202 @@
+package policy
+
+import "time"
+
+// Constants of the user's day. A scenario's time_scale speeds them up, and their type makes sure of that.
+
+// Constants of the network and the machines follow. They are never scaled.
+// Sizes are in bytes, and rates in bytes a second. A "part" is a divisor: 4 means a quarter.
+
+// The link.
+const (
+	// goodputPerMille is what flows may send of a link's rate. Headers take 3.7%, and the rest is room for acknowledgements, retransmissions and control.
+	goodputPerMille = 945
+
+	// LANRate stands for the link inside a site, where a gigabit port or the encoder sets the pace.
+	LANRate = 128 << 20
+)
+
+// Demands and grants.
+const (
+	activeRepeat  = 50 * time.Millisecond  // between the demands of a flow that is sending
+	waitingRepeat = 500 * time.Millisecond // and of one that is not, before any Grant.Quiet
+	demandGap     = 10 * time.Millisecond  // the least between two, however fast the need changes
+	grantLife     = 2 * time.Second        // outlasts the election of a new scheduler
+
+	// A scheduler forgets a flow after this many missed demands. One that is sending holds room, so it goes sooner.
+	missedActive, missedWaiting = 6, 3
+
+	// A waiting flow is silent for a part of its expected wait, and at most so long. It then costs its link under 50 bytes a second.
+	quietPart, longestQuiet = 4, 8 * time.Second
+
+	rateStepPart = 25 // a smaller change of rate is not worth a grant
+	newsPart     = 4  // and a smaller change than this waits for the next demand
+)
+
+// The schedule.
+const (
+	// A move that has waited this long ranks as half its size, after twice as long as a third, and so on. So none starves.
+	ageing = 10 * time.Second
+
+	// lookahead is how long before its end a flow begins to hand the link to the next. It hides the grant's round trip.
+	lookahead = 40 * time.Millisecond
+
+	smallestSharePart = 16 // a flow gets nothing rather than less of the link
+	usersPart         = 4  // what users as a whole keep of the link, while others want it
+
+	// Flows that the link could carry in so long are served up to mostLanes at a time. Nobody waits for a copy ahead, so its bar is higher.
+	shortMove, shortRefresh = time.Second, 4 * time.Second
+	mostLanes               = 8
+
+	// mostSessions is how many transfers may send at once from one node, and to one. A crowd of small ones would otherwise take all its cores.
+	mostSessions = 6
+
+	// EarlySessions is how many more a node opens for moves that wait, so that on a free link the grant comes with the welcome.
+	EarlySessions = 2
+
+	// InquiryBytes is the nominal size of a transfer that has yet to learn what its receiver holds.
+	InquiryBytes = 64 << 10
+
+	// A cutover asks for a part of the link, for its parity and to let the queue drain: what the move had, within these bounds.
+	// A move has less only in a long queue, where several cut over each second and would hold much of the link idle.
+	cutoverPart, leastCutoverPart = 4, 8
+)
+
+// Finding a link's real rate.
+const (
+	// AdjustEvery is how often a schedule that has flows must plan.
+	AdjustEvery = 50 * time.Millisecond
+	sampleLife  = 3 * activeRepeat
+
+	targetQueue = 12 * time.Millisecond // the delay that flows may add; a link's own jitter must fit under it too
+
+	// A longer queue is drained over about this long, by at most this share of the rate.
+	drainOver, maxDrain = 200 * time.Millisecond, 0.25
+
+	maxDoubt      = 0.2              // the share that delay alone, which may be only jitter, takes off a rate that has not failed
+	collapseAfter = 8                // adjustments in a row with a queue and blocked flows, after which the link has shown its real rate
+	forgetOver    = 30 * time.Second // of no samples, in which what was found is forgotten
+
+	loadOver  = time.Second // the time constant of a Load; it spans many of a slow link's chunks
+	leastLoad = 4 << 10     // the rate below which traffic has died away
+)
+
+// Pacing.
+const (
+	// A write is cut into chunks of about chunkTime at the granted rate, and no more than catchUp is made up for later.
+	chunkTime, leastChunk, catchUp = 2 * time.Millisecond, 8 << 10, 10 * time.Millisecond
+
+	usageWindow  = 200 * time.Millisecond // over which what a flow achieves is judged
+	leastTelling = 512 << 10              // below this rate, a round trip measures the peer's delayed acknowledgements and not the path
+
+	// MeterEvery is how often users' traffic is measured. It spans several frames of a screen.
+	MeterEvery = 200 * time.Millisecond
+
+	leastMetered = 8 << 10                // a lower rate, such as typing, costs less than its demands would
+	leeway       = 250 * time.Millisecond // of its traffic, that a user's sender may be ahead of its grant
+	smallPacket  = 300                    // an acknowledgement or a keystroke, which may borrow as much again
+)
+
+// Rounds and batches.
+const (
+	batchTime = 50 * time.Millisecond // for which a batch should hold the link
+
+	leastBatch = 128 // pages, which compress well together
+
+	// MostBatch is the most pages in one, which keeps its buffers small.
+	MostBatch = 2048
+
+	aheadBatchPart = 256                    // of the memory, at most, since copying ahead goes on all day
+	reserveTime    = 400 * time.Millisecond // that a long round encodes ahead of the link, which then stays full through pages that come to almost nothing
+	holdHotFor     = 100 * time.Millisecond // a move holds back pages that keep changing while the others would take this long
+	utmostFrom     = 2 * time.Second        // of the link, which repays the start of the slowest encoders
+
+	// EncodingCores leaves room, within two cores, for reading, hashing, splices and the shadow.
+	EncodingCores = 0.6
+
+	// A cost is estimated from a part of the pages, within bounds, unless a round has shown it recently.
+	samplePart, leastSamples, mostSamples = 32, 24, 256
+	recently                              = 200 * time.Millisecond
+	priceLife                             = time.Minute // while a transfer waits and its size hardly changes
+
+	loadRate = 512 << 20   // at which a receiver puts memory into a process
+	loadLead = time.Second // by which that should be done before the rounds are
+
+	// Each round sends the hottest pages again, so one that only waits for the load takes at least idleRound.
+	shortestRound, idleRound = 10 * time.Millisecond, 200 * time.Millisecond
+
+	// A page's streak of changes is forgotten after this long without one, and counts up to this many.
+	coolAfter, longestStreak = 10 * time.Minute, 5
+)
+
+// Copying ahead.
+const (
+	// ShortestLook is the least time between two looks at a desktop. The first few come that quickly, to show which pages keep changing.
+	ShortestLook, firstLooks = time.Second, 4
+
+	scanRate    = 512 << 20 // of memory that a node scans for each desktop, which takes well under 1% of a core
+	longestLook = 15 * time.Second
+	queuedLooks = 8 // times less often, while it waits for the link
+
+	// A standby is refreshed once it lacks this many bytes on the link, or this part of the memory's size.
+	leastRefresh, refreshPart = 64 << 10, 4096
+
+	refreshPages = 8192        // or this many pages, however little has changed in each: a move would have to read and hash them all
+	confirmEvery = time.Minute // or once its keeper has not been heard for this long, since it may have lost the standby
+
+	// A refresh of this part of the memory's size is worth half as much, for each byte, as a large one.
+	tricklePart = 128
+)
+
+// The pause.
+const (
+	// ReadyDeadline is how long after the pause the source may still release the desktop. It is half of the promised freeze.
+	ReadyDeadline = 250 * time.Millisecond
+
+	readyBudget = ReadyDeadline - 40*time.Millisecond // how soon READY must be forecast; the rest is slack
+
+	// The work in a freeze besides the link's: pausing and syncing, and for each page, hashing and coding at both ends.
+	fixedWork, pageWork = 10 * time.Millisecond, 10 * time.Microsecond
+
+	lullBar    = 15 * time.Millisecond // a lull is a moment at which the freeze would be at most this much over its least
+	slightWork = 3 * time.Millisecond  // that another sprint would not be worth its parity to halve
+
+	// While a pause must wait, sprints are this far apart, and further by a part of the attempt's age.
+	sprintGap, sprintSlowing = 20 * time.Millisecond, 32
+
+	// checkpointEvery weighs the moment for which a checkpoint stops the desktop against what the screen may have changed since.
+	checkpointEvery = 500 * time.Millisecond
+
+	// The wait between attempts lets in a cancel or a newer request, which the ledger takes only while none is open. It grows with each.
+	betweenAttempts, attemptBackoff = 30 * time.Millisecond, 100 * time.Millisecond
+
+	betweenPauses = 500 * time.Millisecond // keeps a user from feeling two pauses as one
+)
+
+// Refusals and retries.
+const (
+	mostPauses = 20 // that leave a desktop where it was
+
+	// A move is hopeless once this many rounds, and this long with the link, have not brought what is left down by a tenth.
+	patienceRounds, patience = 3, 20 * time.Second
+
+	// GaugeWindow is the time whose changes are about the most that a last delta could carry. A converged move's is a part of them.
+	GaugeWindow, lastDeltaPart = ReadyDeadline, 5
+
+	runawayWindows        = 16      // in a row with too many changes, which outlast a burst
+	leastCosts, keptCosts = 20, 200 // samples that a gauge needs, and keeps
+
+	retryAtFirst, retryAtMost = 20 * time.Millisecond, time.Second
+	giveUpAfter               = 10 * time.Minute // for which a move may go on failing with nothing sent
+	declinedFor               = 10 * time.Minute // before a site that has refused a standby is asked again
+	heldFor                   = 15 * time.Second // and one whose operator holds transfers up
+)
+
+// Dry runs.
+const (
+	dryWindows = 8  // of the gauge, for which the desktop is watched
+	mostRounds = 64 // that are played through
+
+	// A move takes this many round trips, and this long in ledgers and processes, besides its rounds.
+	overheadTrips, overhead = 10, 150 * time.Millisecond
+)

@@ -1,0 +1,99 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Mbit is a megabit a second, in bytes.
+const Mbit = 1e6 / 8
+
+// An Uplink is what an operator has said about a site's link.
+type Uplink struct {
+	Rate      int64 // bytes a second that it may carry each way, headers included
+	CopyAhead bool
+}
+
+// Goodput returns the most that flows are granted.
+func (u Uplink) Goodput() int64 { return goodput(u.Rate) }
+
+func goodput(rate int64) int64 { return max(rate*goodputPerMille/1000, 1) }
+
+// A Class is a kind of traffic.
+type Class uint8
+
+// The classes. Their numbers are part of the protocol between nodes.
+const (
+	CutoverClass Class = iota
+	UserClass          // between a desktop and a user at another site
+	MoveClass
+	AheadClass
+	classes
+)
+
+// A Need is what a flow has to send.
+type Need struct {
+	Class Class
+	Bytes int64   // on the link, before it is done
+	Floor int64   // bytes a second that it will go on needing once those are sent
+	Worth float64 // for a copy ahead: how much use each byte is likely to be
+
+	// Session says that the flow, once granted, opens a session that costs both its nodes work.
+	Session bool `cbor:",omitempty"`
+}
+
+// A FlowID names a flow.
+type FlowID struct {
+	Node   cluster.Node
+	Number uint64
+}
+
+// A Demand is a flow's state, as it tells the scheduler of one of its two uplinks.
+type Demand struct {
+	Flow FlowID
+	Down bool         // the flow enters the scheduler's site
+	Peer cluster.Site // at its other end
+	To   cluster.Node `cbor:",omitempty"` // its receiver, if it enters
+	Seq  uint64
+	Done bool
+
+	Need
+	Waited time.Duration
+	Limit  int64 // the most that it can use, for reasons that lie elsewhere
+	Sent   int64 // bytes that it has written so far
+
+	// Sample is set if the flow has been sending.
+	Sample *Sample
+}
+
+// sane reports whether the demand's figures can be shared out and added up.
+func (d Demand) sane() bool {
+	amount := func(n int64) bool { return n >= 0 && n < 1<<48 }
+	return amount(d.Bytes) && amount(d.Sent) && amount(d.Floor) && d.Limit >= 0 && d.Worth >= 0 && d.Waited >= 0 && d.Class < classes &&
+		(d.Sample == nil || amount(d.Sample.Delivered))
+}
+
+// node returns the flow's end at the scheduler's site.
+func (d *Demand) node() cluster.Node {
+	if d.Down {
+		return d.To
+	}
+	return d.Flow.Node
+}
+
+// A Grant is a scheduler's answer. The flow may send at the lower of its two grants' rates.
+type Grant struct {
+	Flow FlowID
+	Down bool
+	Seq  uint64 // rises with time, for one scheduler
+
+	Rate     int64 // bytes a second
+	Capacity int64 // of the uplink, as it is now thought to be
+	Ceiling  int64 // and as the operator has it
+	Place    int   // how many moves are ahead
+	Wait     time.Duration
+
+	// Quiet is how much longer than usual the flow may stay silent while it waits. The scheduler tells it when its turn comes.
+	Quiet time.Duration `cbor:",omitempty"`
+}

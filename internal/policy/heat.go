@@ -1,0 +1,52 @@
+package policy
+
+import (
+	"iter"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// Heat remembers how each page of a volume has changed. Its zero value has seen no change.
+type Heat struct {
+	pages map[page.Number]Warmth
+}
+
+// Note takes the pages that a scan has found changed.
+func (h *Heat) Note(now time.Time, changed iter.Seq[page.Number]) {
+	if h.pages == nil {
+		h.pages = map[page.Number]Warmth{}
+	}
+	for n := range changed {
+		h.pages[n] = h.pages[n].Changed(now)
+	}
+}
+
+// Of returns a page's history.
+func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
+
+// A Warmth is the history of one page. Its zero value has never been seen to change.
+type Warmth struct {
+	changed uint32 // in seconds
+	streak  uint8  // changes since the first, in different seconds and none long after the last
+}
+
+func seconds(t time.Time) uint32 { return uint32(t.Unix()) }
+
+// Changed returns the history with one more change.
+func (w Warmth) Changed(now time.Time) Warmth {
+	switch gap := time.Duration(seconds(now)-w.changed) * time.Second; {
+	case gap > coolAfter:
+		w.streak = 0
+	case gap > 0 && w.streak < longestStreak:
+		w.streak++
+	}
+	w.changed = seconds(now)
+	return w
+}
+
+// Hot reports whether the page is expected to change again soon: within 4^k seconds of the last change, after a streak of k.
+// Until it has stayed still that long, sending it is a waste.
+func (w Warmth) Hot(now time.Time) bool { return w.streak > 0 && w.recent(now) }
+
+func (w Warmth) recent(now time.Time) bool { return seconds(now)-w.changed <= 1<<(2*w.streak) }

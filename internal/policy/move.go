@@ -1,0 +1,184 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// A Phase is how far a move has come. An attempt is open from Attempting to Paused.
+//
+//	Copying -> Attempting <-> Sprinting
+//	   ^            |            |
+//	   |            v            v
+//	Retrying <--  Paused  <------+
+type Phase uint8
+
+// The phases.
+const (
+	Copying    Phase = iota // rounds on the stream, until what is left nearly fits a freeze
+	Attempting              // rounds on the stream, since too much is left for sprints
+	Sprinting               // rounds in datagrams, until a lull
+	Paused                  // the last delta is on its way
+	Retrying                // rounds on the stream, for a while after an attempt that left the desktop where it was
+)
+
+// An Action is what a move's sender should do next. It then scans the desktop again, and calls Observe.
+type Action uint8
+
+// The actions.
+const (
+	// SendRound sends the planned round on the stream.
+	SendRound Action = iota
+
+	// OpenAttempt asks both sites' ledgers for an attempt, without waiting for them.
+	OpenAttempt
+
+	// SendSprint sends all that is left as datagrams with parity, and waits for no answer. Then call Sprinted.
+	// A sprint travels as the last delta will. So it keeps that delta small, and its answer shows
+	// how long that would take now, behind whatever queues on the link and at the receiver.
+	SendSprint
+
+	// Pause stops the desktop, and sends the last delta.
+	Pause
+)
+
+// A Move decides when to send, when to pause and when to refuse, for one session. Its zero value is Copying.
+type Move struct {
+	forecast
+	phase  Phase
+	begun  bool // something has been sent
+	failed int  // attempts
+	retry  time.Time
+
+	opened   time.Time     // the attempt
+	sought   time.Duration // a lull, in earlier attempts
+	had      int64         // the rate that was granted as the attempt opened
+	outpaced bool          // sprints have failed to keep up with the desktop
+	sprints  sprints
+
+	checkpointed time.Time
+}
+
+// sprints describes an unbroken run of them.
+type sprints struct {
+	began   time.Time
+	changed int64         // bytes, since then
+	calm    bool          // the path allowed a lull as the last one left
+	before  time.Duration // the work of the last, if the next follows at once
+}
+
+// Phase returns the move's phase.
+func (m *Move) Phase() Phase { return m.phase }
+
+// Observe takes the state of things after an action.
+func (m *Move) Observe(o Outlook) {
+	if m.phase != Sprinting {
+		o.Answered, o.Busy = false, 0
+	} else if o.Answered || o.Echo > o.Path.RTT {
+		o.Path.RTT = o.Echo
+	}
+	if m.observe(o); m.phase == Sprinting {
+		m.sprints.changed += o.Bytes
+		m.outpaced = m.outpaces(m.sprints.changed, o.At.Sub(m.sprints.began))
+	}
+}
+
+// Next returns what to do now, or the reason for which the move is refused. Prepared says that both sites
+// have opened the attempt, and settled that the receiver has applied all that was sent.
+func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
+	if m.phase == Retrying && now.After(m.retry) {
+		m.phase = Copying
+	}
+	switch waited := m.sought + now.Sub(m.opened); {
+	case m.phase == Retrying:
+	case m.phase == Copying:
+		if m.nearlyFits() && (m.roomy() || m.begun && m.drained()) {
+			m.phase, m.opened, m.had = Attempting, now, m.Link.Rate
+			return OpenAttempt, nil
+		}
+	case m.phase == Attempting && m.outpaced:
+		if prepared && settled && m.lull(waited) {
+			m.phase = Paused
+			return Pause, nil
+		}
+	case m.nearlyFits() && !m.outpaced:
+		return m.sprint(now, prepared, waited), nil
+	default:
+		m.phase = Attempting
+	}
+	m.begun = true
+	return SendRound, m.hopeless()
+}
+
+func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action {
+	s := &m.sprints
+	if m.phase != Sprinting {
+		m.phase, *s = Sprinting, sprints{began: now}
+	}
+	if s.calm = prepared && m.calm(waited); s.calm && m.lull(waited) && m.spent(s.before) {
+		m.phase = Paused
+		return Pause
+	}
+	if s.before = 0; s.calm {
+		s.before = m.work()
+	}
+	return SendSprint
+}
+
+// Sprinted returns when to scan for the next sprint. The last took busy to encode, and will have left by gone.
+func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
+	next := gone.Add(-busy) // so that the next is encoded as this one leaves
+	if rested := m.At.Add(sprintGap + now.Sub(m.opened)/sprintSlowing); !m.sprints.calm && rested.After(next) {
+		return rested
+	}
+	return next
+}
+
+// Stayed says that the attempt has closed with the desktop still at its source. Pauses counts those
+// of the whole move. It returns the reason for which the move is refused, if it is.
+func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
+	if pauses >= mostPauses {
+		return fmt.Errorf("%d pauses left the desktop where it was; the last: %w", pauses, cause)
+	}
+	wait := min(betweenAttempts+time.Duration(m.failed)*attemptBackoff, retryAtMost)
+	if m.phase == Paused {
+		wait = max(wait, betweenPauses)
+	}
+	m.phase, m.retry, m.failed, m.sought = Retrying, now.Add(wait), m.failed+1, m.sought+now.Sub(m.opened)
+	return nil
+}
+
+// Need returns what to ask of the link, with so many bytes left.
+func (m *Move) Need(bytes int64) Need {
+	need := Need{Class: MoveClass, Bytes: bytes, Floor: m.floor(), Session: true}
+	switch whole := m.Link.Capacity; m.phase {
+	case Sprinting:
+		need.Class, need.Floor = CutoverClass, max(need.Floor, whole/leastCutoverPart, min(m.had, whole/cutoverPart))
+	case Paused: // by when others hear of it, RELEASE has left
+		need = Need{Class: CutoverClass}
+	}
+	return need
+}
+
+// NextRound returns the earliest time for the round after the one observed, unless the receiver has its memory loaded by then.
+func (m *Move) NextRound(loading bool) time.Time {
+	if loading && !m.Loaded {
+		return m.At.Add(idleRound)
+	}
+	return m.At.Add(shortestRound)
+}
+
+// WantsCheckpoint reports whether an emulator should save its devices before the next scan, so that their state
+// travels in rounds and counts in the forecast. That is once early in a move, and then while a pause is near.
+func (m *Move) WantsCheckpoint(now time.Time) bool {
+	return m.checkpointed.IsZero() || m.nearlyFits() && now.Sub(m.checkpointed) >= checkpointEvery
+}
+
+// Checkpointed says how long that took. A restore takes about as long.
+func (m *Move) Checkpointed(now time.Time, took time.Duration) {
+	m.checkpointed, m.devices = now, min(2*took, cmp.Or(m.devices, 2*took))
+}
+
+// ReceiverWork returns how long a receiver takes to apply a sprint.
+func ReceiverWork(pages int) time.Duration { return time.Duration(pages) * pageWork / 2 }

@@ -1,0 +1,147 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A plan is one pass down a schedule's flows, in order.
+type plan struct {
+	*Schedule
+	now    clock.Time
+	uplink Uplink
+	total  int64 // the rate to share out
+	left   int64
+	grants []Grant
+
+	users share
+	level int64 // that no user may pass; zero until the first has been dealt with
+	lanes lanes
+
+	place    int   // moves so far
+	before   int64 // and their bytes
+	called   counts[cluster.Site]
+	sessions counts[cluster.Node]
+}
+
+// counts is a map for the few keys of one plan.
+type counts[K comparable] []count[K]
+
+type count[K comparable] struct {
+	key K
+	n   int64
+}
+
+func (c counts[K]) of(key K) int64 {
+	for _, entry := range c {
+		if entry.key == key {
+			return entry.n
+		}
+	}
+	return 0
+}
+
+func (c *counts[K]) add(key K) {
+	for i := range *c {
+		if (*c)[i].key == key {
+			(*c)[i].n++
+			return
+		}
+	}
+	*c = append(*c, count[K]{key, 1})
+}
+
+func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
+	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total), lanes: newLanes(total, s.waiting, s.ahead)}
+	p.left = total - p.users.kept(total)
+	return p
+}
+
+func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
+
+// offerAhead deals with copies ahead until the link is full.
+func (p *plan) offerAhead(flows []*entry) {
+	if p.place > 0 {
+		p.left = min(p.left, p.total/2) // room for the moves' last deltas, which come too suddenly to make way for
+	}
+	for _, e := range flows {
+		if p.full() || !p.uplink.CopyAhead {
+			return
+		}
+		p.offer(e)
+	}
+}
+
+func (p *plan) offer(e *entry) {
+	rate := p.rateFor(e)
+	p.answer(e, rate)
+	p.left -= min(rate, e.use())
+	switch {
+	case rate == 0:
+	case e.Limit == 0:
+		p.called.add(e.Peer)
+	case e.Session:
+		p.sessions.add(e.node())
+	}
+	if e.Class == CutoverClass || e.Class == MoveClass {
+		p.place, p.before = p.place+1, p.before+e.Bytes
+	}
+}
+
+func (p *plan) rateFor(e *entry) int64 {
+	queued := e.Class >= MoveClass
+	switch {
+	case e.Class == UserClass:
+		if p.level == 0 {
+			p.left += p.users.kept(p.total)
+			// A user who has just begun shows little use, and must not be held to that.
+			p.level = max(p.users.level(max(min(p.left, p.total-p.users.reserve), p.total/usersPart)), 1)
+		}
+		return p.level
+	case p.full():
+		return 0
+	case queued && e.Limit == 0 && p.called.of(e.Peer) >= mostLanes:
+		return 0 // its other end will take earlier flows first
+	case queued && e.Session && p.sessions.of(e.node()) >= mostSessions:
+		return 0
+	}
+	// A flow that is counted as using little is offered little more, since others are offered the same room.
+	rate := min(p.left, max(2*e.use(), p.total/2))
+	if e.short(p.total) {
+		rate = min(rate, max(p.total/p.lanes.of(e), 2*e.Floor))
+	}
+	return rate
+}
+
+// answer sends a grant if the flow has asked, if its rate is news, or if it seems not to have heard that its turn has come.
+func (p *plan) answer(e *entry, rate int64) {
+	e.planned = p.seq
+	unheard := !p.Reliable && e.unheard() && p.now.Sub(e.sent) >= 2*activeRepeat
+	if !e.asked && !unheard && !differs(rate, e.grant.Rate) {
+		return
+	}
+	if e.grant.Rate == 0 {
+		e.offered = p.now
+	}
+	g := Grant{
+		Flow: e.Flow, Down: e.Down, Seq: p.seq, Rate: rate,
+		Capacity: p.capacity.found, Ceiling: p.capacity.ceiling, Place: p.place, Wait: OnLink(p.before, p.total),
+	}
+	g.Quiet = quiet(e, g)
+	if e.grant, e.sent, e.asked, p.grants = g, p.now, false, append(p.grants, g); rate > 0 {
+		p.attend(e)
+	}
+}
+
+// quiet returns how long a flow may stay silent. A successor to the scheduler hears of it only after that, so a move near its turn may not.
+func quiet(e *entry, g Grant) time.Duration {
+	switch {
+	case e.Class < MoveClass || g.Rate > 0 && e.Limit > 0:
+		return 0
+	case e.Class == AheadClass || g.Rate > 0: // its other end decides
+		return longestQuiet
+	}
+	return min(g.Wait/quietPart, longestQuiet)
+}
