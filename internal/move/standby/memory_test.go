@@ -57,7 +57,7 @@ func hashOf(content []byte) page.Hash {
 	return page.Absent
 }
 
-func testImage(t *testing.T) *image.Image {
+func testImage(t testing.TB) *image.Image {
 	library, err := image.OpenLibrary(t.TempDir())
 	require.NoError(t, err)
 	importer, err := library.Import(page.Size, nil)
