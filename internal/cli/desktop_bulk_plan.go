@@ -85,7 +85,7 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		s := step{Row: row, existing: v.desktops[row.Name]}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
 		if s.wish.kind == qemu.Command {
-			s.wish.cpus = cmp.Or(row.CPUs, flags.cpus)
+			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
 		} else {
 			s.wish.profile = flags.profile
 		}
@@ -137,6 +137,8 @@ func (s step) checkExisting() error {
 		return fmt.Errorf("desktop %s exists, and site %s must be upgraded before its CPUs or workload can be compared", s.Name, d.GetSite())
 	case w.cpus != 0 && w.cpus != int(d.GetCpus()):
 		return differs(fmt.Sprint(d.GetCpus(), " CPUs"), fmt.Sprint(w.cpus))
+	case w.sshKeys != nil && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys}.Args()) != d.GetGuestArgsDigest():
+		return differs("other SSH keys", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
 	case s.User != "" && s.User != d.GetUser() && !halfMade(d):

@@ -21,7 +21,7 @@ With --workload off, it leaves its memory alone and never uses its disk.
 With --guest qemu it is a virtual machine, and the image must be a disk that a PC's BIOS can boot.`,
 		Example: `  driftdesk desktop create alice --image debian --user alice
   driftdesk desktop create bob --image debian --site harbor --memory 1GiB --workload busy.toml
-  driftdesk desktop create carol --image debian --guest qemu --memory 2GiB --cpus 4`,
+  driftdesk desktop create carol --image debian --guest qemu --memory 2GiB --cpus 4 --ssh-key carol.pub`,
 		Args: takes("NAME"),
 	}
 	image, site, output := requiredFlag(cmd, "image", "the `IMAGE` that its disk starts as"), siteChoice(cmd), jsonFlag(cmd)

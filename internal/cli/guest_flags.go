@@ -18,6 +18,7 @@ import (
 const (
 	idleProfile = "dirty_mib_s = 0\ndisk_off = true\n"
 	maxProfile  = 64 << 10
+	maxKeyFile  = 12 << 10
 
 	usualMemory = 256 << 20
 )
@@ -27,6 +28,7 @@ type guestWish struct {
 	kind    string
 	memory  config.Size
 	cpus    int
+	sshKeys []string
 	profile *string // a stand-in's workload, in TOML
 }
 
@@ -43,7 +45,13 @@ func guestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
 	kind := flags.String("guest", standin.Command, "the `KIND` of desktop: standin or qemu")
 	profile := flags.String("workload", "", "a stand-in's profile `FILE`, or \"off\"")
 	cpus := flags.Int("cpus", qemu.DefaultCPUs, "a qemu guest's `NUMBER` of processors")
+	keyFile := flags.String("ssh-key", "", "a `FILE` of public SSH keys, which cloud-init in a qemu guest lets in")
 	return func() (w guestWish, err error) {
+		if flags.Changed("ssh-key") {
+			if w.sshKeys, err = readSSHKeys(*keyFile); err != nil {
+				return w, exitf(exitUsage, "--ssh-key %s: %w", *keyFile, err)
+			}
+		}
 		if flags.Changed("memory") {
 			if w.memory, err = config.ParseMemory(*size); err != nil {
 				return w, exitf(exitUsage, "--memory: %w", err)
@@ -92,6 +100,8 @@ func (w guestWish) checkUsed(anyQEMU, anyStandIn bool) error {
 		return exitError{exitUsage, errors.New("--workload is for a stand-in, not a qemu guest")}
 	case w.cpus != 0 && !anyQEMU:
 		return exitError{exitUsage, errors.New("--cpus needs --guest qemu")}
+	case w.sshKeys != nil && !anyQEMU:
+		return exitError{exitUsage, errors.New("--ssh-key needs --guest qemu")}
 	}
 	return nil
 }
@@ -100,7 +110,7 @@ func (w guestWish) checkUsed(anyQEMU, anyStandIn bool) error {
 func (w guestWish) choose() guestChoice {
 	g := guestChoice{kind: cmp.Or(w.kind, standin.Command), memory: uint64(cmp.Or(w.memory, usualMemory))}
 	if g.kind == qemu.Command {
-		g.args = fmt.Sprintf("cpus = %d\n", cmp.Or(w.cpus, qemu.DefaultCPUs))
+		g.args = qemu.Settings{CPUs: cmp.Or(w.cpus, qemu.DefaultCPUs), SSHKeys: w.sshKeys}.Args()
 	} else if w.profile != nil {
 		g.args = *w.profile
 	}
@@ -112,17 +122,30 @@ func readProfile(path string) (string, error) {
 	if path == "off" {
 		return idleProfile, nil
 	}
-	f, err := os.Open(path)
+	text, err := readAtMost(path, "a profile", maxProfile)
 	if err != nil {
 		return "", err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxProfile+1))
-	if err != nil {
-		return "", err
-	}
-	if len(text) > maxProfile {
-		return "", fmt.Errorf("a profile is at most %s", config.Size(maxProfile))
 	}
 	return string(text), config.Decode(text, new(workload.Profile))
+}
+
+func readSSHKeys(path string) ([]string, error) {
+	text, err := readAtMost(path, "a file of public keys", maxKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return qemu.ParseSSHKeys(text)
+}
+
+func readAtMost(path, what string, most config.Size) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, int64(most)+1))
+	if config.Size(len(text)) > most {
+		return nil, fmt.Errorf("%s is at most %s", what, most)
+	}
+	return text, err
 }

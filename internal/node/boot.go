@@ -27,7 +27,7 @@ func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Cont
 			cancel()
 		}
 		if _, err = n.depot.Readable(ctx, d.Spec.Layers); err == nil {
-			m, err = n.machines.Create(ctx, d.Name, d.Spec)
+			m, err = n.machines.Create(ctx, d.Name, d.Spec, n.besideOlder())
 		}
 	}, func() { done(m, err) })
 }

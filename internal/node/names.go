@@ -31,14 +31,7 @@ func (n *node) loadAddresses(ctx context.Context) (err error) {
 func (n *node) keepAddresses(ctx context.Context) error {
 	var failed error
 	for ended := error(nil); ended == nil; ended = clock.Sleep(ctx, time.Second) {
-		var addresses []string
-		view := n.book.View()
-		for name, member := range view.Members {
-			if !view.Removed(name) {
-				addresses = append(addresses, member.Address, member.API)
-			}
-		}
-		resolve.System.Learn(addresses...)
+		resolve.System.Learn(n.rosterAddresses()...)
 		err := resolve.System.Save(vfs.OS, n.addressesPath())
 		if err != nil && failed == nil {
 			n.log.Warn("cannot save the addresses of other nodes, so a restart will need the name server", "error", err)
@@ -46,4 +39,15 @@ func (n *node) keepAddresses(ctx context.Context) error {
 		failed = err
 	}
 	return nil
+}
+
+// rosterAddresses returns each HOST:PORT of every node.
+func (n *node) rosterAddresses() (addresses []string) {
+	view := n.book.View()
+	for name, member := range view.Members {
+		if !view.Removed(name) {
+			addresses = append(addresses, member.Address, member.API)
+		}
+	}
+	return addresses
 }

@@ -117,6 +117,13 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer guests.Close()
+	outwardSocket := filepath.Join(n.cfg.RunDir, "outward")
+	_ = os.Remove(outwardSocket)
+	outward, err := socket.Listen(outwardSocket)
+	if err != nil {
+		return err
+	}
+	defer outward.Close()
 	clients, err := net.Listen("tcp", n.cfg.APIListen)
 	if err != nil {
 		return err
@@ -133,7 +140,8 @@ func (n *node) run(ctx context.Context) error {
 			Dir: filepath.Join(n.cfg.RunDir, "guests"), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
+			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket,
+			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}
 	opened := make(chan struct{})
@@ -192,6 +200,7 @@ func (n *node) run(ctx context.Context) error {
 		g.Go(func() error { return n.serveMonitor(ctx, monitor) })
 	}
 	g.Go(func() error { return disks.Serve(ctx, guests) })
+	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,

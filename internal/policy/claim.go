@@ -16,6 +16,9 @@ type Claim struct {
 	// Reliable is as for a Schedule.
 	Reliable bool
 
+	// Outside means that the flow's other end is not in the cluster. Only one of its demands is then sent, and that one's grant stands for both.
+	Outside bool
+
 	to     cluster.Node
 	need   *Need // nil until there is one
 	since  clock.Time
@@ -84,6 +87,9 @@ func (c *Claim) Granted(now clock.Time, from cluster.Node, g Grant) bool {
 	}
 	g.Quiet = min(max(g.Quiet, 0), longestQuiet)
 	*held = heldGrant{Grant: g, from: from, at: now}
+	if c.Outside {
+		*other = *held
+	}
 	return true
 }
 
@@ -153,7 +159,7 @@ func (c *Claim) Tell(now clock.Time, usage Usage, done bool) (up, down Demand, v
 	}
 	limit := func(other *heldGrant) int64 {
 		switch {
-		case other.at == 0:
+		case other.at == 0 || c.Outside:
 			return usage.Usable
 		case c.alive(now, other):
 			return min(other.Rate, usage.Usable)

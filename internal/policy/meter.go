@@ -32,9 +32,7 @@ func (m *Meter) Advise(now clock.Time, rate int64) int64 {
 func (m *Meter) Admit(now clock.Time, status Status, size int) bool {
 	cost := goodput(int64(size))
 	m.offered += cost
-	m.owed, m.repaid = max(m.owed-float64(status.Rate)*now.Sub(m.repaid).Seconds(), 0), now
-	if !status.Known {
-		m.owed = 0
+	if m.repay(now, status); !status.Known {
 		return true
 	}
 	credit := float64(max(m.rate, leastMetered)) * leeway.Seconds()
@@ -46,6 +44,24 @@ func (m *Meter) Admit(now clock.Time, status Status, size int) bool {
 	}
 	m.owed += float64(cost)
 	return true
+}
+
+// Pass is Admit for a sender that waits and asks again. Its bytes count only once, and it needs little leeway, since none are lost.
+func (m *Meter) Pass(now clock.Time, status Status, size int) bool {
+	m.advice = status.Rate
+	if m.repay(now, status); status.Known && m.owed > float64(status.Rate)*(leeway/5).Seconds() {
+		m.offered = max(m.offered, leastMetered) // so that it keeps its flow while it waits
+		return false
+	}
+	m.offered, m.owed = m.offered+int64(size), m.owed+float64(size)
+	return true
+}
+
+func (m *Meter) repay(now clock.Time, status Status) {
+	m.owed, m.repaid = max(m.owed-float64(status.Rate)*now.Sub(m.repaid).Seconds(), 0), now
+	if !status.Known {
+		m.owed = 0
+	}
 }
 
 // Read ends a period. A rise counts at once, and a fall by half, unless it is to nothing.

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/api/gateway/ports"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -45,6 +48,7 @@ type Session struct {
 	cfg     Config
 	api     *client.Client
 	gateway *gateway.Client
+	ports   *ports.Dialer
 
 	stop      context.CancelFunc
 	steering  sync.WaitGroup
@@ -76,6 +80,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if err != nil {
 		return nil, err
 	}
+	s.ports = ports.NewDialer(s.gateway.Dial)
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.waking.Lock()
 	s.steering.Go(func() {
@@ -91,8 +96,18 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 // The errors are those of package gateway/client.
 func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
 	defer s.wakeIfSlow(ctx)()
+	if number, ok := strings.CutPrefix(service, portPrefix); ok {
+		if port, err := strconv.ParseUint(number, 10, 16); err == nil {
+			return s.ports.Dial(ctx, uint16(port))
+		}
+	}
 	return s.gateway.Dial(ctx, service)
 }
+
+const portPrefix = "port "
+
+// Port returns the name by which Dial and Serve reach a TCP port of a virtual machine.
+func Port(port uint16) (service string) { return fmt.Sprint(portPrefix, port) }
 
 // Done is closed when the Session has been closed, or its token no longer opens the desktop.
 func (s *Session) Done() <-chan struct{} { return s.gateway.Done() }
@@ -114,6 +129,7 @@ func (s *Session) Close() error {
 	s.stop()
 	s.steering.Wait()
 	defer s.api.Close()
+	s.ports.Close()
 	return s.gateway.Close()
 }
 

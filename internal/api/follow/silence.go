@@ -59,11 +59,12 @@ func (h *driver) inquire(ctx context.Context) {
 		return
 	}
 	why := "the cluster cannot be reached, or cannot reach it"
-	if found.GetDesktop().GetPoweredOff() {
+	switch {
+	case found.GetDesktop().GetPoweredOff():
 		why = "it has powered off, and a new connection will start it"
-	} else if err == nil {
+	case err == nil:
 		why = excuses[found.GetDesktop().GetState()]
-	} else if client.Refused(err) {
+	case client.Refused(err):
 		why = client.Message(err)
 	}
 	h.report(ctx, func() {

@@ -58,9 +58,10 @@ func (d *devices) store(stream io.Reader) error {
 	return nil
 }
 
-// replay writes the stream that was stored.
-func (d *devices) replay(stream io.Writer) error {
-	plain := d.skeleton[:min(d.length, uint64(len(d.skeleton)))]
+// replay writes the stream that was stored, once edit has had a copy of the skeleton's plain part.
+func (d *devices) replay(stream io.Writer, edit func(plain []byte)) error {
+	plain := bytes.Clone(d.skeleton[:min(d.length, uint64(len(d.skeleton)))])
+	edit(plain)
 	packed := d.skeleton[len(plain):]
 	packed = packed[:min(d.packed, uint64(len(packed)))]
 	rest, err := zstd.NewReader(bytes.NewReader(packed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(mib))

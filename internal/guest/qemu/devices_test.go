@@ -40,7 +40,7 @@ func streamOf(pages ...byte) []byte {
 
 func (d *devices) requireRoundTrip(t *testing.T, stream []byte) {
 	var replayed bytes.Buffer
-	require.NoError(t, d.replay(&replayed))
+	require.NoError(t, d.replay(&replayed, func([]byte) {}))
 	require.True(t, bytes.Equal(stream, replayed.Bytes()), "another stream was replayed")
 }
 
@@ -82,7 +82,7 @@ func TestFullQueuesOfDiskRequestsFit(t *testing.T) {
 
 func TestTheReservesPartsStartOnPages(t *testing.T) {
 	var r *reserve
-	for _, offset := range []uintptr{unsafe.Offsetof(r.devices), unsafe.Offsetof(r.devices.slots), unsafe.Offsetof(r.console), unsafe.Offsetof(r.sessions)} {
+	for _, offset := range []uintptr{unsafe.Offsetof(r.devices), unsafe.Offsetof(r.devices.slots), unsafe.Offsetof(r.console), unsafe.Offsetof(r.sessions), unsafe.Offsetof(r.lan), unsafe.Sizeof(r.lan)} {
 		require.Zero(t, offset%page.Size)
 	}
 	require.LessOrEqual(t, sessionPlan.Size(), len(r.sessions))

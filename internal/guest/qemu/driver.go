@@ -14,7 +14,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
-	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // Command names this kind of guest. It is the single argument with which a driver starts the running executable, which must then call Main.
@@ -25,36 +24,17 @@ const (
 
 	// MinMemory is the least that a guest can have.
 	MinMemory = 64*mib + Reserve
-
-	// DefaultCPUs is how many processors a guest has unless its Args say otherwise.
-	DefaultCPUs = 2
-	maxCPUs     = 64
 )
-
-// settings are a guest's Args, in TOML.
-type settings struct {
-	CPUs int `toml:"cpus"`
-}
-
-func parseSettings(args string) (settings, error) {
-	s := settings{CPUs: DefaultCPUs}
-	if err := config.Decode([]byte(args), &s); err != nil {
-		return s, fmt.Errorf("the QEMU guest's settings: %w", err)
-	}
-	if s.CPUs < 1 || s.CPUs > maxCPUs {
-		return s, fmt.Errorf("a QEMU guest has from 1 to %d CPUs, not %d", maxCPUs, s.CPUs)
-	}
-	return s, nil
-}
 
 // Options set up a Driver.
 type Options struct {
-	Dir         string // for the driver alone, and gone after a reboot
-	DiskSocket  string // the node's NBD server, where a guest's export is its ID
-	Program     string // QEMU for x86-64, as a path or a name on the PATH
-	Accelerator string
-	Tracker     string       // empty for process.TrackAuto
-	Log         *slog.Logger `json:"-"`
+	Dir           string // for the driver alone, and gone after a reboot
+	DiskSocket    string // the node's NBD server, where a guest's export is its ID
+	OutwardSocket string // where the node takes guests' outward connections
+	Program       string // QEMU for x86-64, as a path or a name on the PATH
+	Accelerator   string
+	Tracker       string       // empty for process.TrackAuto
+	Log           *slog.Logger `json:"-"`
 }
 
 // A Driver makes virtual machines, which are guest.Emulators. It implements guest.Driver.
@@ -79,13 +59,13 @@ func CheckHardware(memoryBytes int64, args string) error {
 	if memoryBytes < MinMemory || memoryBytes%mib != 0 {
 		return fmt.Errorf("a QEMU guest's memory is a whole number of MiB, at least %d", MinMemory/mib)
 	}
-	_, err := parseSettings(args)
+	_, err := ParseSettings(args)
 	return err
 }
 
 // CPUs returns how many processors a guest has, by Args that have passed a check.
 func CPUs(args string) int {
-	s, _ := parseSettings(args)
+	s, _ := ParseSettings(args)
 	return s.CPUs
 }
 

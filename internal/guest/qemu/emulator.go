@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"syscall"
 	"time"
@@ -69,10 +70,13 @@ func socketPair() (net.Conn, *os.File, error) {
 
 // startEmulator starts a QEMU whose machine is stopped. It calls started before anything waits for that process.
 // QEMU dies with the calling thread, which is why that stays locked. The supervisor's end frees whatever an error leaves.
-func startEmulator(s spec, ram, disk *os.File, c *console, started func(pid int) error) (*emulator, error) {
+func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pid int) error) (*emulator, error) {
 	runtime.LockOSThread()
-	settings, err := parseSettings(s.Config.Args)
+	settings, err := ParseSettings(s.Config.Args)
 	if err != nil {
+		return nil, err
+	}
+	if err := writeSeed(filepath.Join(s.Dir, seedFile), s.Config, settings.SSHKeys); err != nil {
 		return nil, err
 	}
 	monitor, theirs, err := socketPair()
@@ -84,9 +88,9 @@ func startEmulator(s spec, ram, disk *os.File, c *console, started func(pid int)
 		return nil, err
 	}
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
-	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk}
+	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close()); err != nil {
+	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close(), card.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, err)
 	}
 	_ = monitor.SetDeadline(time.Now().Add(startTimeout))
@@ -131,7 +135,7 @@ func (e *emulator) explain(err error) error {
 
 // outcome says why QEMU has ended.
 func (e *emulator) outcome() error {
-	said := bytes.TrimSpace(e.complaint)
+	said := bytes.TrimSpace(noPeer.ReplaceAll(e.complaint, nil))
 	switch {
 	case e.exit != nil:
 		return fmt.Errorf("QEMU ended with %w: %s", e.exit, said)
@@ -141,7 +145,13 @@ func (e *emulator) outcome() error {
 	return errPoweredOff
 }
 
-var errPoweredOff = errors.New("the virtual machine has powered off")
+var (
+	errPoweredOff = errors.New("the virtual machine has powered off")
+	errNoDevice   = errors.New("QEMU cannot add a device that the guest has")
+)
+
+// noPeer is how QEMU warns of a network to which no card has been added yet.
+var noPeer = regexp.MustCompile(`.*warning: netdev \w+ has no peer\n`)
 
 func (e *emulator) pressPowerButton() error { return e.monitor.Execute("system_powerdown", nil, nil) }
 
@@ -167,14 +177,19 @@ func (e *emulator) save(d *devices) error {
 	return errors.Join(err, e.migrated())
 }
 
-// load is for an arriving machine, once.
-func (e *emulator) load(ctx context.Context, d *devices) error {
+// load is for an arriving machine, once. It adds the extra devices, and then gives all their state.
+func (e *emulator) load(ctx context.Context, extras []qmp.Args, d *devices, edit func(plain []byte)) error {
+	for _, device := range extras {
+		if err := e.monitor.Execute("device_add", device, nil); err != nil {
+			return fmt.Errorf("%w: %w", errNoDevice, err)
+		}
+	}
 	stream, err := socket.Dial(ctx, filepath.Join(e.dir, incomingSocket))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if err := errors.Join(d.replay(stream), stream.CloseWrite()); err != nil {
+	if err := errors.Join(d.replay(stream, edit), stream.CloseWrite()); err != nil {
 		return err
 	}
 	return e.migrated()

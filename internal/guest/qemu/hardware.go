@@ -1,20 +1,55 @@
 package qemu
 
-import "fmt"
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+)
 
 // QEMU is started in the guest's folder, with its console as standard input and output, and with these descriptors.
 const (
 	ramFD = 3 + iota
 	monitorFD
 	diskFD
+	cardFD
 )
 
-// The sockets in that folder.
+// The files in that folder.
 const (
 	screenSocket   = "screen"
 	outgoingSocket = "outgoing"
 	incomingSocket = "incoming"
+	seedFile       = "seed.iso"
 )
+
+// A model is a set of devices. A guest keeps the one that it booted with, wherever it moves.
+type model uint64
+
+const (
+	firstModel     model = iota // that of the release before
+	networkedModel              // adds a network card and a cloud-init seed
+)
+
+// bootModel returns the model of a guest that boots.
+func (s spec) bootModel() model {
+	if s.Config.Compatible {
+		return firstModel
+	}
+	return networkedModel
+}
+
+// extras returns the devices that a model has beyond the first's. Each has a fixed slot, since an arriving
+// machine gets them only once its memory has told its model.
+func (s spec) extras(m model) []qmp.Args {
+	if m == firstModel {
+		return nil
+	}
+	return []qmp.Args{
+		{"driver": "virtio-net-pci", "addr": "8", "netdev": "lan", "mac": identityOf(s.Config).mac().String(), "romfile": ""},
+		{"driver": "virtio-blk-pci", "addr": "9", "drive": "seed", "num-queues": 1},
+	}
+}
 
 // arguments describes the virtual machine. A running guest moves only between nodes that describe it alike,
 // so the machine's type and processor are fixed, at ones that every supported QEMU and accelerator has.
@@ -33,6 +68,9 @@ func (s spec) arguments(cpus int) []string {
 		"-object", fmt.Sprintf("memory-backend-file,id=ram,size=%d,share=on,mem-path=/proc/self/fd/%d", ram, ramFD),
 		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d,discard=unmap", diskFD),
 		"-device", fmt.Sprintf("virtio-blk-pci,drive=disk,bootindex=0,write-cache=off,rerror=enospc,werror=enospc,cyls=%d,heads=%d,secs=%d", cylinders, heads, sectors),
+		"-blockdev", "driver=file,node-name=seed,read-only=on,filename=" + seedFile,
+		"-netdev", fmt.Sprintf("socket,id=lan,fd=%d", cardFD),
+		"-uuid", identityOf(s.Config).uuid(),
 		"-device", fmt.Sprintf("VGA,vgamem_mb=%d", videoMemory/mib),
 		// QEMU would not migrate keys that it has queued, nor what it believes of Caps Lock.
 		"-vnc", "unix:" + screenSocket + ",share=ignore,key-delay-ms=0,lock-key-sync=off",
@@ -40,7 +78,11 @@ func (s spec) arguments(cpus int) []string {
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorFD), "-mon", "chardev=monitor,mode=control",
 	}
 	if s.Config.Arriving {
-		arguments = append(arguments, "-incoming", "defer")
+		return append(arguments, "-incoming", "defer")
+	}
+	for _, device := range s.extras(s.bootModel()) {
+		text, _ := json.Marshal(device) // of strings and numbers
+		arguments = append(arguments, "-device", string(text))
 	}
 	return arguments
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -13,15 +14,18 @@ const Reserve = 32 * mib
 
 const videoMemory = 16 * mib
 
-// A reserve is the layout of that memory, which only the same version of the supervisor reads. All zeros has never run.
+// A reserve is the layout of that memory, which a supervisor of the release before reads too, but for the parts that it left as zeros. All zeros has never run.
 // Each array starts on a page boundary, and takes RAM only as far as it has been used.
 type reserve struct {
 	booted cluster.Epoch
-	_      [page.Size - 8]byte
+	model  model
+	clock  reading
+	_      [page.Size - 32]byte
 
 	devices  devices
 	console  transcript
-	sessions [12 * mib]byte // as sessionPlan has it
+	sessions [10*mib + 256<<10]byte // as sessionPlan has it
+	lan      lan.State
 }
 
 var sessionPlan = session.NewPlan(32 * mib)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
@@ -22,6 +23,7 @@ type spec struct {
 
 // A supervisor's loop owns its state and the reserve. Its other goroutines only tell the loop, and end with the process.
 type supervisor struct {
+	spec    spec
 	control process.Control
 	reserve *reserve
 	qemu    *emulator
@@ -29,6 +31,7 @@ type supervisor struct {
 	disk    *disk
 	users   *users
 	wake    nudger
+	time    timekeeper
 
 	awaited bool // QEMU is waiting for its devices
 	running bool
@@ -73,9 +76,9 @@ func Main() error {
 }
 
 func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *supervisor, err error) {
-	v = &supervisor{control: shell.Control, reserve: reserveIn(shell.Mapping.Bytes), wake: newNudger(), awaited: s.Config.Arriving}
+	v = &supervisor{spec: s, control: shell.Control, reserve: reserveIn(shell.Mapping.Bytes), wake: newNudger(), awaited: s.Config.Arriving}
 	v.fence.control, v.fence.changed = shell.Control, newNudger()
-	if v.users, err = newUsers(s.Dir, v.reserve, shell.Port); err != nil {
+	if v.users, err = newUsers(s, v.reserve, shell, v.wake.nudge); err != nil {
 		return nil, err
 	}
 	ours, theirs, err := socketPair()
@@ -85,7 +88,7 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 	v.disk = newDisk(ctx, s, shell.Control)
 	go nbd.Serve(ctx, ours, func(string) (nbd.Device, error) { return v.disk, nil }) //nolint:errcheck // QEMU hangs up only as it ends
 
-	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.console, func(pid int) error {
+	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.console, func(pid int) error {
 		return shell.Track(s.Tracker, func() ([]memory.View, error) {
 			ram, err := shell.Region.ProtectIn(pid)
 			if err != nil {
@@ -144,8 +147,9 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted = p.Epoch
+		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
 	}
+	v.time.start(clock.Now())
 	v.users.resume(p)
 	v.fence.armed.Store(true)
 	v.fence.changed.nudge()
@@ -159,11 +163,14 @@ func (v *supervisor) halt() error {
 		return nil
 	}
 	v.users.screen.Settle()
+	v.users.lan.Settle()
 	if err := v.disk.drain(v.qemu.stop); err != nil {
 		return err
 	}
 	v.fence.armed.Store(false)
 	v.running = false
+	v.reserve.clock = v.time.read(clock.Now(), time.Now())
+	v.users.lan.Drain()
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()
@@ -176,12 +183,19 @@ func (v *supervisor) restore(ctx context.Context) error {
 		return errors.New("only an arriving guest can be restored, and only once")
 	}
 	v.awaited = false
-	err := v.qemu.load(ctx, &v.reserve.devices)
+	if v.reserve.model > networkedModel {
+		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
+	}
+	err := v.qemu.load(ctx, v.spec.extras(v.reserve.model), &v.reserve.devices, func(plain []byte) {
+		if v.spec.Accelerator == "tcg" { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
+			v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
+		}
+	})
 	if err == nil {
 		return nil
 	}
 	err = v.qemu.explain(err)
-	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.Exited() { // rather than killed
+	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.Exited() || errors.Is(err, errNoDevice) { // rather than killed
 		return fmt.Errorf("%w: %w", guest.ErrUnfit, err)
 	}
 	return err

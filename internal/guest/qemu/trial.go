@@ -27,16 +27,11 @@ type outcome struct {
 	until time.Time
 }
 
-func trialKey(c guest.Config) int {
-	s, _ := parseSettings(c.Args) // they have been validated
-	return s.CPUs
-}
-
 func (t *trials) note(c guest.Config, err error) {
 	if err == nil {
-		t.latest.Store(trialKey(c), outcome{nil, time.Now().Add(trustSuccess)})
+		t.latest.Store(CPUs(c.Args), outcome{nil, time.Now().Add(trustSuccess)})
 	} else if errors.Is(err, guest.ErrNoEmulator) {
-		t.latest.Store(trialKey(c), outcome{err, time.Now().Add(trustFailure)})
+		t.latest.Store(CPUs(c.Args), outcome{err, time.Now().Add(trustFailure)})
 	}
 }
 
@@ -45,7 +40,7 @@ func (t *trials) note(c guest.Config, err error) {
 func (d *Driver) try(c guest.Config) error {
 	d.trials.turn.Lock()
 	defer d.trials.turn.Unlock()
-	if o, ok := d.trials.latest.Load(trialKey(c)); ok && time.Now().Before(o.(outcome).until) {
+	if o, ok := d.trials.latest.Load(CPUs(c.Args)); ok && time.Now().Before(o.(outcome).until) {
 		return o.(outcome).err
 	}
 	c.ID, c.MemoryBytes, c.DiskBytes, c.Arriving = "trial-"+rand.Text()[:10], MinMemory, mib, false

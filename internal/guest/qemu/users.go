@@ -10,8 +10,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -19,9 +21,10 @@ import (
 const (
 	consoleService = iota
 	screenService
+	packetService
 )
 
-var services = []string{consoleService: "console", screenService: "vnc"}
+var services = []string{consoleService: "console", screenService: "vnc", packetService: guestnet.Service}
 
 // QEMU is polled, because it writes its console a byte at a time, and each would otherwise leave in a packet of its own.
 const (
@@ -32,22 +35,37 @@ const (
 // users is the part of a supervisor that serves the guest's users. It implements session.Handler.
 type users struct {
 	reserve *reserve
+	control process.Control
 	port    *port.Port
 	inbox   port.Inbox
 	console *console
 	screen  *vnc.Relay
+	lan     *lan.LAN
 
 	server *session.Server // from the first run here
 	served clock.Time
 }
 
-func newUsers(dir string, r *reserve, p *port.Port) (*users, error) {
+// newUsers calls wake, from any goroutine, when serve has work that cannot wait.
+func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, err error) {
 	const _ = uint(session.MinBuffer - vnc.MinRoom)
-	c, err := newConsole(&r.console)
-	screen := vnc.NewRelay(func() (*net.UnixConn, error) {
-		return socket.Dial(context.Background(), filepath.Join(dir, screenSocket))
+	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(func() (*net.UnixConn, error) {
+		return socket.Dial(context.Background(), filepath.Join(s.Dir, screenSocket))
+	})}
+	if u.console, err = newConsole(&r.console); err != nil {
+		return nil, err
+	}
+	u.lan, err = lan.New(lan.Config{
+		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Guest: s.Config.ID, Daemon: s.OutwardSocket, Wake: wake,
 	})
-	return &users{reserve: r, port: p, console: c, screen: screen}, err
+	return u, err
+}
+
+// send checks the lease for each packet, since the whole node may have been paused after its turn began.
+func (u *users) send(route, packet []byte) {
+	if u.control.Permit().Leased() {
+		u.port.Send(route, packet)
+	}
 }
 
 // resume is called each time that the guest is about to run.
@@ -56,8 +74,9 @@ func (u *users) resume(p process.Permit) {
 	u.console.putBack()
 	if u.server == nil {
 		u.server = session.NewServer(p.Now, session.ServerConfig{
-			Plan: sessionPlan, Memory: u.reserve.sessions[:sessionPlan.Size()], Boot: u.reserve.booted, Epoch: p.Epoch, Handler: u, Send: u.port.Send,
+			Plan: sessionPlan, Memory: u.reserve.sessions[:sessionPlan.Size()], Boot: u.reserve.booted, Epoch: p.Epoch, Handler: u, Send: u.send,
 		})
+		u.lan.Arrive()
 	}
 }
 
@@ -68,6 +87,9 @@ func (u *users) serve(now clock.Time) time.Duration {
 	}
 	u.console.listen()
 	wait := pollAlone
+	if u.lan.Step() {
+		wait = pollWatched
+	}
 	for service := range services {
 		for c := range u.server.Conns(uint8(service)) {
 			u.Serve(c)
@@ -82,16 +104,19 @@ func (u *users) serve(now clock.Time) time.Duration {
 
 func (u *users) Accept(name string) (uint8, error) {
 	i := slices.Index(services, name)
-	if i < 0 {
+	if i < 0 || i == packetService && u.reserve.model == firstModel {
 		return 0, session.ErrNoService
 	}
 	return uint8(i), nil
 }
 
 func (u *users) Serve(c *session.Conn) {
-	if c.Service() == consoleService {
+	switch c.Service() {
+	case consoleService:
 		u.console.serve(c)
-	} else {
+	case screenService:
 		u.screen.Serve(c)
+	case packetService:
+		u.lan.Serve(c)
 	}
 }

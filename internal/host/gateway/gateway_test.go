@@ -42,6 +42,17 @@ func TestInputReachesTheHeirInAFreezeAndStaleOutputIsDropped(t *testing.T) {
 	require.Equal(t, carried(heir, "current"), c.hear())
 }
 
+func TestOutputThatFindsTheLeaseEndedIsDropped(t *testing.T) {
+	r := newRig(t)
+	alice, c := r.guest(source, 1), r.user()
+	c.say(access.Carry, "", "input")
+	route := alice.expect("input")
+	alice.unleased.Store(1)
+	alice.inside.Send(route, []byte("too late"))
+	alice.inside.Send(route, []byte("renewed"))
+	require.Equal(t, carried(source, "renewed"), c.hear())
+}
+
 func TestTheUplinksAdviceGoesBackToEachSender(t *testing.T) {
 	r := newRig(t)
 	alice, c := r.guest(source, 1), r.user()

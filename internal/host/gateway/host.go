@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
@@ -64,7 +65,7 @@ func (g *Gateway) Carry(machine guest.Guest) {
 		if err != nil {
 			return
 		}
-		if channel, gateway, ok := decodeRoute(route); ok {
+		if channel, gateway, ok := decodeRoute(route); ok && clock.Now() < machine.LeaseEnd() { // it may have waited here while the node was paused
 			if rate := g.send(gateway, relay{kind: output, channel: channel, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
 				machine.Port().Send(route, session.Advise(packet, rate))
 			}

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
@@ -91,6 +92,7 @@ type puppet struct {
 	*rig
 	epoch           cluster.Epoch
 	paused          atomic.Bool
+	unleased        atomic.Int32 // for how many more packets
 	inside, outside *port.Port
 }
 
@@ -98,6 +100,13 @@ func (p *puppet) Config() guest.Config { return guest.Config{Desktop: "alice"} }
 func (p *puppet) Epoch() cluster.Epoch { return p.epoch }
 func (p *puppet) Paused() bool         { return p.paused.Load() }
 func (p *puppet) Port() *port.Port     { return p.outside }
+
+func (p *puppet) LeaseEnd() clock.Time {
+	if p.unleased.Add(-1) >= 0 {
+		return 0
+	}
+	return clock.Now().Add(time.Hour)
+}
 
 func (r *rig) guest(node cluster.Node, epoch cluster.Epoch) *puppet {
 	inside, far, err := port.Pair()

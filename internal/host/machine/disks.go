@@ -56,7 +56,7 @@ func (d *Disks) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (d *Disks) openForGuest(ctx context.Context, id string) (string, *disk.Disk, error) {
-	m := d.pool.find(id)
+	m := d.pool.Find(id)
 	if m == nil {
 		return "", nil, nbd.ErrDisconnect
 	}

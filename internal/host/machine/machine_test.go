@@ -151,19 +151,19 @@ func TestAPoolReportsExitsAndLetsTheLivingGo(t *testing.T) {
 	pool := NewPool(map[string]guest.Driver{"puppet": puppeteer{t: t, left: []guest.Guest{old}}}, slog.Default(), func(name string) { exits <- name }, func(guest.Guest) {})
 	adopted, err := pool.Adopt(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []guest.Control{pool.find("old")}, adopted)
+	require.Equal(t, []guest.Control{pool.Find("old")}, adopted)
 
-	_, err = pool.Create(t.Context(), "bob", ledger.Spec{Guest: "qemu"})
+	_, err = pool.Create(t.Context(), "bob", ledger.Spec{Guest: "qemu"}, false)
 	require.ErrorContains(t, err, `cannot run guests of kind "qemu"`)
 	require.True(t, pool.usesDisk("bob", ledger.Spec{Guest: "qemu"}), "a guest of unknown kind may")
-	created, err := pool.Create(t.Context(), "bob", ledger.Spec{Guest: "puppet"})
+	created, err := pool.Create(t.Context(), "bob", ledger.Spec{Guest: "puppet"}, false)
 	require.NoError(t, err)
-	require.Same(t, created, pool.find(created.Config().ID))
+	require.Same(t, created, pool.Find(created.Config().ID))
 
 	close(old.done)
 	require.Equal(t, "alice", <-exits)
 	<-old.closed
-	require.Nil(t, pool.find("old"))
+	require.Nil(t, pool.Find("old"))
 
 	pool.Close()
 	<-created.Guest.(*puppet).closed

@@ -64,25 +64,29 @@ func (p *Pool) driver(spec ledger.Spec) (guest.Driver, error) {
 }
 
 // Create starts a paused, empty guest for a desktop to boot in. It lasts until it is killed or retired.
-func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
-	return p.create(ctx, name, spec, false)
+// A compatible one can move to nodes of the release before.
+func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec, compatible bool) (*Machine, error) {
+	c := configOf(name, spec)
+	c.Compatible = compatible
+	return p.create(ctx, spec, c)
 }
 
 // Receive is Create for a desktop whose memory is coming from another node.
 func (p *Pool) Receive(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
-	return p.create(ctx, name, spec, true)
+	c := configOf(name, spec)
+	c.Arriving = true
+	return p.create(ctx, spec, c)
 }
 
-func (p *Pool) create(ctx context.Context, name string, spec ledger.Spec, arriving bool) (*Machine, error) {
+func (p *Pool) create(ctx context.Context, spec ledger.Spec, c guest.Config) (*Machine, error) {
 	driver, err := p.driver(spec)
 	if err != nil {
 		return nil, err
 	}
-	c := configOf(name, spec)
-	c.ID, c.Arriving = strings.ToLower(rand.Text()[:16]), arriving
+	c.ID = strings.ToLower(rand.Text()[:16])
 	g, err := driver.Create(ctx, c)
 	if err != nil {
-		return nil, fmt.Errorf("start a process for desktop %s: %w", name, err)
+		return nil, fmt.Errorf("start a process for desktop %s: %w", c.Desktop, err)
 	}
 	return p.add(g), nil
 }
@@ -126,7 +130,8 @@ func (p *Pool) add(g guest.Guest) *Machine {
 	return m
 }
 
-func (p *Pool) find(id string) *Machine {
+// Find returns the guest with an ID, or nil.
+func (p *Pool) Find(id string) *Machine {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.machines[id]

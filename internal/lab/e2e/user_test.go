@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -62,7 +63,10 @@ func (s shell) connect(name string, flags ...string) *connector {
 		return f
 	}
 	ctx, interrupt := context.WithCancel(context.Background())
-	cmd := s.command(ctx, append([]string{"connect", name, "--listen", "127.0.0.1:0", "--service", "echo", "--interval", "20ms"}, flags...)...)
+	if !slices.Contains(flags, "--port") {
+		flags = append([]string{"--service", "echo", "--interval", "20ms"}, flags...)
+	}
+	cmd := s.command(ctx, append([]string{"connect", name, "--listen", "127.0.0.1:0"}, flags...)...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = create(filepath.Join(dir, "stdout")), create(c.stderr), patience
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGINT) }
 	s.t.Cleanup(interrupt)

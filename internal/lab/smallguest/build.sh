@@ -25,7 +25,7 @@ mkdir -p "$cache"
 ) 9<"$cache"
 
 install -D -t "$root" "$here/init"
-install -D -t "$root/bin" /bin/busybox "${@:2}"
+install -D -t "$root/bin" /bin/busybox "$here"/{online,serve} "${@:2}"
 CGO_ENABLED=0 go -C "$here" build -buildvcs=false -ldflags=-s -o "$root/bin" ./selfcheck
 for program in "${@:2}"; do
   { ldd "$program" 2>/dev/null || true; } | awk '/\/.* \(0x/ { print $(NF - 1) }' | xargs -r cp -L --parents -t "$root"

@@ -50,8 +50,10 @@ type Options struct {
 	Executable string
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
 	Env           []string
-	FailoverAfter time.Duration // zero means the nodes' default
-	TimeScale     float64       // likewise
+	FailoverAfter time.Duration     // zero means the nodes' default
+	TimeScale     float64           // likewise
+	GuestAllow    []config.Target   // likewise
+	GuestDNS      config.NameServer // likewise
 	LogLevel      slog.Level
 	Seed          uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
@@ -159,6 +161,7 @@ func (c *Cluster) configure() error {
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
 				FailoverAfter: config.Duration(c.options.FailoverAfter), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), SharedLayers: s.SharedLayers,
+				GuestAllow: c.options.GuestAllow, GuestDNS: c.options.GuestDNS,
 			}})
 		}
 	}

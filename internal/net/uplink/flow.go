@@ -17,6 +17,7 @@ import (
 type Flow struct {
 	link    *Link
 	local   bool
+	inbound bool          // from outside the cluster, if its claim is Outside
 	wake    chan struct{} // the claim may be due sooner
 	closed  chan struct{}
 	running sync.WaitGroup
@@ -32,10 +33,14 @@ type Flow struct {
 
 // Open starts a flow to a node. It asks for nothing until it is told a need, and must be closed.
 // Inside the site, it is always granted.
-func (l *Link) Open(to cluster.Node) *Flow {
+func (l *Link) Open(to cluster.Node) *Flow { return l.open(to, false, false) }
+
+// open is Open, or else starts a flow between this node and somewhere outside the cluster.
+func (l *Link) open(to cluster.Node, outside, inbound bool) *Flow {
 	f := &Flow{
-		link: l, local: to.Site() == l.cfg.Self.Site(), claim: policy.Claim{ID: policy.FlowID{Node: l.cfg.Self, Number: rand.Uint64()}},
-		wake: make(chan struct{}, 1), closed: make(chan struct{}), changed: make(chan struct{}), counted: clock.Now(),
+		link: l, local: !outside && to.Site() == l.cfg.Self.Site(), inbound: inbound,
+		claim: policy.Claim{ID: policy.FlowID{Node: l.cfg.Self, Number: rand.Uint64()}, Outside: outside},
+		wake:  make(chan struct{}, 1), closed: make(chan struct{}), changed: make(chan struct{}), counted: clock.Now(),
 	}
 	if f.claim.Redirect(to); !f.local {
 		l.mu.Lock()
@@ -215,8 +220,10 @@ func (f *Flow) tell(done bool) {
 	now := clock.Now()
 	up, down, via := f.claim.Tell(now, f.pacer.Usage(now, f.claim.Status(now), policy.Path(stats)), done)
 	f.mu.Unlock()
-	if via != "" {
+	if via != "" && !f.inbound {
 		f.link.send(f.link.cfg.Self, up)
+	}
+	if via != "" && (f.inbound || !f.claim.Outside) {
 		f.link.send(via, down)
 	}
 }

@@ -12,13 +12,16 @@ import (
 )
 
 // A route is the way to or from one desktop's users, between this node and another site.
+// One with no site is between the desktop and the world outside the cluster.
 type route struct {
 	desktop string
 	site    cluster.Site
+	inbound bool // from that world
 }
 
 type meter struct {
 	policy.Meter
+	route
 	to   cluster.Node
 	flow *Flow // nil while the rate is too low to tell
 }
@@ -36,19 +39,31 @@ type meters struct {
 func (l *Link) Admit(desktop string, to cluster.Node, size int) (admitted bool, advice int64) {
 	l.users.mu.Lock()
 	defer l.users.mu.Unlock()
-	key := route{desktop, to.Site()}
-	m := l.users.all[key]
-	if m == nil {
-		m = new(meter)
-		l.users.all[key] = m
-		chans.Signal(l.users.wake)
+	m, status := l.users.find(route{desktop: desktop, site: to.Site()}, to)
+	now := clock.Now()
+	return m.Admit(now, status, size), m.Advise(now, status.Rate)
+}
+
+// AdmitOutside reports whether so many bytes of a guest's own connections may now leave the site, or enter it. If not, the
+// caller waits and asks again. That traffic ranks with users', and only this site's scheduler has a say in it.
+func (l *Link) AdmitOutside(desktop string, inbound bool, size int) bool {
+	l.users.mu.Lock()
+	defer l.users.mu.Unlock()
+	m, status := l.users.find(route{desktop: desktop, inbound: inbound}, l.cfg.Self)
+	return m.Pass(clock.Now(), status, size)
+}
+
+// find returns a route's meter and the standing of its flow, with the lock held.
+func (ms *meters) find(key route, to cluster.Node) (m *meter, status policy.Status) {
+	if m = ms.all[key]; m == nil {
+		m = &meter{route: key}
+		ms.all[key] = m
+		chans.Signal(ms.wake)
 	}
-	var status policy.Status
 	if m.to = to; m.flow != nil {
 		status = m.flow.Status()
 	}
-	now := clock.Now()
-	return m.Admit(now, status, size), m.Advise(now, status.Rate)
+	return m, status
 }
 
 // meterUsers keeps a flow open for each route that is busy, until ctx ends.
@@ -70,7 +85,7 @@ func (l *Link) meterUsers(ctx context.Context) {
 			period := clock.Now().Sub(began)
 			busy = l.users.sweep(func(m *meter) {
 				if m.Read(period); m.flow == nil && m.Scheduled(false) {
-					m.flow = l.Open(m.to)
+					m.flow = l.open(m.to, m.site == "", m.inbound)
 				}
 				if m.flow != nil {
 					m.flow.Redirect(m.to)

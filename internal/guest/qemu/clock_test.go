@@ -1,0 +1,37 @@
+package qemu
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+func TestALoadPutsTheClocksForwardByAllThatTheyHaveLost(t *testing.T) {
+	const perNanosecond, shown, lost = 3, 100 * time.Second, 2 * time.Second
+	timer := func(at time.Duration) []byte {
+		stream := binary.BigEndian.AppendUint64([]byte("before"+timerSection), uint64(perNanosecond*at))
+		return binary.BigEndian.AppendUint64(append(stream, "-unused-"...), uint64(at))
+	}
+	saved, now := time.Unix(1e9, 0), clock.Time(time.Hour)
+	for name, c := range map[string]struct {
+		reading
+		gap, want time.Duration
+	}{
+		"clocks that agree":        {reading{shown + lost, saved.UnixNano()}, 80 * time.Millisecond, shown + lost + 80*time.Millisecond},
+		"a node that is ahead":     {reading{shown + lost, saved.UnixNano()}, time.Hour, shown + lost + usualGap},
+		"a node that is behind":    {reading{shown + lost, saved.UnixNano()}, -time.Hour, shown + lost + usualGap},
+		"the release before":       {reading{}, 0, shown + usualGap},
+		"back from a stay on that": {reading{time.Second, saved.UnixNano()}, shown, shown + usualGap},
+	} {
+		var k timekeeper
+		stream := timer(shown)
+		k.advance(stream, c.reading, now, saved.Add(c.gap))
+		require.Equal(t, timer(c.want), stream, name)
+		k.start(now.Add(time.Second))
+		require.Equal(t, c.want+time.Minute, k.read(now.Add(time.Minute), saved).due, name)
+	}
+}

@@ -1,0 +1,124 @@
+package lan
+
+import (
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+)
+
+const (
+	maxClients = 8
+	queueSize  = 256 << 10
+
+	// Clients take the last numbers of the subnet in turn, so that a new one seldom meets the connections of one that has gone.
+	firstHost, hosts = 100, 155
+
+	clientSize = unsafe.Sizeof(client{})
+)
+
+// A client is free while it is all zeros.
+type client struct {
+	host       uint32 // the last number of its address
+	head, size uint32 // of the chunks that wait in its queue, which is a ring
+}
+
+func (c *client) address() netip.Addr {
+	a := guestnet.Subnet.Addr().As4()
+	a[3] = byte(c.host)
+	return netip.AddrFrom4(a)
+}
+
+// A Conn is the desktop's end of a connection to guestnet.Service, in one of its turns. It is a session.Conn.
+type Conn interface {
+	Input() []byte
+	Consume(n int)
+	Ended() bool
+	Room() int
+	Write(p []byte)
+	Close()
+	State() []byte
+}
+
+// Serve passes a client's packets to the guest and from it. It keeps one more than the client's index as the connection's state.
+func (l *LAN) Serve(conn Conn) {
+	s, state := l.cfg.State, conn.State()
+	if state[0] == 0 {
+		if state[0] = byte(s.join() + 1); state[0] == 0 {
+			conn.Close()
+			return
+		}
+	}
+	i := int(state[0] - 1)
+	if ok := l.takeInput(conn, s.clients[i].address()); !ok || conn.Ended() {
+		s.clients[i] = client{}
+		conn.Close()
+		return
+	}
+	for c := &s.clients[i]; c.size > 0 && conn.Room() > 0; {
+		n := min(c.size, queueSize-c.head, uint32(conn.Room()))
+		conn.Write(s.queues[i][c.head:][:n])
+		if c.head, c.size = (c.head+n)%queueSize, c.size-n; c.size == 0 {
+			c.head = 0 // which keeps a queue that is seldom long on a few pages
+		}
+	}
+}
+
+// takeInput gives the card as many whole packets as it has room for, and reports whether the client keeps to the protocol.
+func (l *LAN) takeInput(conn Conn, from netip.Addr) (ok bool) {
+	for input := conn.Input(); len(input) >= guestnet.ChunkHead; input = conn.Input() {
+		end := guestnet.ChunkHead + guestnet.ChunkSize(input)
+		if end > guestnet.ChunkHead+guestnet.MTU {
+			return false
+		}
+		if end > len(input) {
+			break
+		}
+		ip := header.IPv4(input[guestnet.ChunkHead:end])
+		if !ip.IsValid(len(ip)) || guestnet.Addr(ip.SourceAddress()) != from {
+			return false
+		}
+		if !l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip)) {
+			break
+		}
+		conn.Consume(end)
+	}
+	return true
+}
+
+// join gives a new client an address, which is the first chunk in its queue. It returns its index, or -1 if there is no room.
+func (s *State) join() int {
+	i := slices.Index(s.clients[:], client{})
+	for i >= 0 && s.clients[i].host == 0 {
+		host := uint32(firstHost + s.joined%hosts)
+		if s.joined++; !slices.ContainsFunc(s.clients[:], func(c client) bool { return c.host == host }) {
+			s.clients[i].host = host
+			s.push(i, s.clients[i].address().AsSlice())
+		}
+	}
+	return i
+}
+
+// enqueue reports whether a packet is for a client.
+func (s *State) enqueue(ip header.IPv4) bool {
+	to := guestnet.Addr(ip.DestinationAddress())
+	i := slices.IndexFunc(s.clients[:], func(c client) bool { return c.host != 0 && c.address() == to })
+	if i >= 0 {
+		s.push(i, ip)
+	}
+	return i >= 0
+}
+
+// push adds a chunk to a client's queue. It drops one for which there is no room, which tells the guest's TCP to slow down.
+func (s *State) push(i int, content []byte) {
+	var buffer [guestnet.ChunkHead + guestnet.MTU]byte
+	c, queue, chunk := &s.clients[i], s.queues[i][:], guestnet.AppendChunk(buffer[:0], content)
+	if int(c.size)+len(chunk) <= queueSize {
+		n := copy(queue[(c.head+c.size)%queueSize:], chunk)
+		copy(queue, chunk[n:])
+		c.size += uint32(len(chunk))
+	}
+}

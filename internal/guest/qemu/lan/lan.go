@@ -1,0 +1,164 @@
+// Package lan is all that lies behind a virtual machine's network card: its users' clients, and a router.
+//
+// Clients' packets pass through untouched, and those that wait are in the guest's memory, so their connections survive a move.
+// The router answers ARP and DHCP, and ends the guest's outward connections in a stack of its own, from which the daemon
+// continues them. Those cannot follow the guest, so it is told at its new node that they have been reset.
+package lan
+
+import (
+	"bytes"
+	"net"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+)
+
+const (
+	// maxTurn is how many frames one call of Step takes from the guest, so that a flood of them cannot put off a pause.
+	maxTurn = 512
+
+	// maxWaiting is how many of the router's frames wait for the card. It holds a probe for each flow.
+	maxWaiting = 2 * maxFlows
+
+	// settleWithin is how long a pause waits for QEMU to take the frames that it has been sent.
+	settleWithin = 10 * time.Millisecond
+)
+
+// routerMAC is that of every address but the guest's.
+const routerMAC = tcpip.LinkAddress("\x52\x55\x0a\x00\x02\x02")
+
+// State is the part of a LAN that moves with the guest. It holds no pointer, and all zeros is a new one.
+type State struct {
+	clients [maxClients]client
+	joined  uint64 // clients, ever
+	flows   flowTable
+	_       [3*page.Size - maxClients*clientSize - 8 - flowTableSize]byte
+
+	queues [maxClients][queueSize]byte
+}
+
+// Config describes a LAN.
+type Config struct {
+	State    *State
+	MAC      net.HardwareAddr // the guest's
+	Hostname string
+	Guest    string // the ID by which its daemon knows it
+	Daemon   string // the socket at which that takes outward connections
+
+	// Wake is called, from any goroutine, when Step has work.
+	Wake func()
+}
+
+// A LAN changes its State, and sends anything, only inside its methods. They are for one goroutine at a time.
+type LAN struct {
+	cfg     Config
+	Card    *Card
+	router  *router
+	waiting [][]byte // frames for the card
+	frame   []byte
+}
+
+// New returns a LAN that lasts as long as its process.
+func New(cfg Config) (*LAN, error) {
+	card, err := newCard(cfg.Wake)
+	if err != nil {
+		return nil, err
+	}
+	r, err := newRouter(cfg)
+	return &LAN{cfg: cfg, Card: card, router: r}, err
+}
+
+// Arrive is called before the guest first runs here. It resets the outward connections that the guest had at its last node.
+func (l *LAN) Arrive() {
+	for _, f := range l.cfg.State.flows.all() {
+		l.post(header.IPv4ProtocolNumber, f.probe())
+	}
+}
+
+// Step passes on what the guest has sent, and what the router has for it. It reports whether it has left some for the next.
+func (l *LAN) Step() (more bool) {
+	more = l.listen(maxTurn)
+	return l.flush() || more
+}
+
+// Settle is called just before the guest stops. It notes the outward connections, and lets QEMU take what is on its way, which a move would lose.
+func (l *LAN) Settle() {
+	l.cfg.State.flows.set(l.router.flows()) // first, since one that ends meanwhile may not have been heard of
+	for began := time.Now(); (l.flush() || l.Card.unread()) && time.Since(began) < settleWithin; {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+// Drain takes the last frames of a guest that has stopped.
+func (l *LAN) Drain() {
+	for l.listen(maxTurn) {
+		continue
+	}
+}
+
+func (l *LAN) listen(most int) (more bool) {
+	for range most {
+		frame, ok := l.Card.read()
+		if !ok {
+			return false
+		}
+		l.switchFrame(frame)
+	}
+	return true
+}
+
+// switchFrame acts on a frame from the guest, which may hold anything.
+func (l *LAN) switchFrame(frame []byte) {
+	if len(frame) < header.EthernetMinimumSize {
+		return
+	}
+	switch payload := frame[header.EthernetMinimumSize:]; header.Ethernet(frame).Type() {
+	case header.ARPProtocolNumber:
+		l.post(header.ARPProtocolNumber, answerARP(payload))
+	case header.IPv4ProtocolNumber:
+		if ip := header.IPv4(payload); ip.IsValid(len(ip)) && ip.TotalLength() <= guestnet.MTU {
+			l.route(ip[:ip.TotalLength()]) // without the frame's padding
+		}
+	}
+}
+
+func (l *LAN) route(ip header.IPv4) {
+	if request, ok := dhcpRequest(ip); ok {
+		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname))
+	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest && !l.cfg.State.enqueue(ip) {
+		l.router.put(ip)
+	}
+}
+
+// post queues a frame for the guest, unless its payload is nil.
+func (l *LAN) post(protocol tcpip.NetworkProtocolNumber, payload []byte) {
+	if payload != nil && len(l.waiting) < maxWaiting {
+		l.waiting = append(l.waiting, bytes.Clone(l.wrap(protocol, payload)))
+	}
+}
+
+// wrap returns a frame, which is good until the next call.
+func (l *LAN) wrap(protocol tcpip.NetworkProtocolNumber, payload []byte) []byte {
+	l.frame = append(append(l.frame[:0], make([]byte, header.EthernetMinimumSize)...), payload...)
+	header.Ethernet(l.frame).Encode(&header.EthernetFields{SrcAddr: routerMAC, DstAddr: tcpip.LinkAddress(l.cfg.MAC), Type: protocol})
+	return l.frame
+}
+
+// flush gives the card what the router has for it, and reports whether the card was full.
+func (l *LAN) flush() (full bool) {
+	for {
+		if len(l.waiting) == 0 {
+			if l.post(header.IPv4ProtocolNumber, l.router.Take()); len(l.waiting) == 0 {
+				return false
+			}
+		}
+		if !l.Card.write(l.waiting[0]) {
+			return true
+		}
+		l.waiting = l.waiting[1:]
+	}
+}

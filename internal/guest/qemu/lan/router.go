@@ -1,0 +1,139 @@
+package lan
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+)
+
+// routerBuffer is ample for a path that has no delay.
+const routerBuffer = 128 << 10
+
+// A router answers as every address outside the guest, and has the daemon continue each connection. It opens no socket to the outside itself.
+type router struct {
+	*guestnet.Stack
+	cfg     Config
+	room    *semaphore.Weighted // of flows
+	refused sync.Map            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
+}
+
+func newRouter(cfg Config) (*router, error) {
+	s, err := guestnet.NewStack(guestnet.Router, routerBuffer)
+	if err != nil {
+		return nil, err
+	}
+	if s.SetPromiscuousMode(guestnet.NIC, true) != nil || s.SetSpoofing(guestnet.NIC, true) != nil {
+		return nil, errors.New("the router's stack has no interface")
+	}
+	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows)}
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.Stack, routerBuffer, guestnet.MaxFlows, r.forwardTCP).HandlePacket)
+	s.SetTransportProtocolHandler(udp.ProtocolNumber, r.forwardUDP)
+	s.Link.AddNotify(r)
+	return r, nil
+}
+
+// WriteNotify is called by the stack when it has a packet for the guest.
+func (r *router) WriteNotify() { r.cfg.Wake() }
+
+// put drops multicasts and broadcasts, and pings for the outside, which the stack would answer itself.
+func (r *router) put(ip header.IPv4) {
+	to := guestnet.Addr(ip.DestinationAddress())
+	if to.IsMulticast() || ip.DestinationAddress() == header.IPv4Broadcast || ip.TransportProtocol() == header.ICMPv4ProtocolNumber && to != guestnet.Router {
+		return
+	}
+	r.Put(ip)
+}
+
+func (r *router) request(id stack.TransportEndpointID, udp bool) guestnet.Request {
+	return guestnet.Request{Guest: r.cfg.Guest, UDP: udp, To: netip.AddrPortFrom(guestnet.Addr(id.LocalAddress), id.LocalPort)}
+}
+
+// ask returns a stream to the daemon once that has connected, or nil.
+func (r *router) ask(q guestnet.Request) net.Conn {
+	stream, err := socket.Dial(context.Background(), r.cfg.Daemon)
+	if err != nil {
+		return nil
+	}
+	if _, err = stream.Write(guestnet.AppendChunk(nil, wire.Append(nil, q))); err == nil {
+		_, err = guestnet.ReadChunk(stream, make([]byte, guestnet.ChunkHead))
+	}
+	if err != nil {
+		stream.Close()
+		return nil
+	}
+	return stream
+}
+
+// forwardTCP answers the guest's SYN only once the far end has answered the daemon's. It has a goroutine of its own.
+func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
+	q := r.request(syn.ID(), false)
+	var stream net.Conn
+	if r.room.TryAcquire(1) {
+		defer r.room.Release(1)
+		stream = r.ask(q)
+	}
+	if stream == nil {
+		syn.Complete(true)
+		return
+	}
+	var events waiter.Queue
+	endpoint, err := syn.CreateEndpoint(&events)
+	if syn.Complete(err != nil); err != nil {
+		stream.Close()
+		return
+	}
+	conn := guestnet.NewConn(&events, endpoint)
+	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset}.Run()
+}
+
+// forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.
+func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
+	if _, refused := r.refused.LoadAndDelete(id); refused || !r.room.TryAcquire(1) {
+		return false
+	}
+	var events waiter.Queue
+	again := first.ToBuffer()
+	endpoint, err := udp.NewForwarderRequest(r.Stack.Stack, id, first).CreateEndpoint(&events)
+	go func() {
+		defer r.room.Release(1)
+		defer again.Release()
+		if err != nil {
+			return
+		}
+		q, conn := r.request(id, true), gonet.NewUDPConn(&events, endpoint)
+		if stream := r.ask(q); stream != nil {
+			guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: func() { conn.Close() }}.Run()
+			return
+		}
+		conn.Close()
+		r.refused.Store(id, nil)
+		defer r.refused.Delete(id)
+		r.Put(again.Flatten())
+	}()
+	return true
+}
+
+// flows returns the TCP connections that the guest may believe to be open.
+func (r *router) flows() (flows []flow) {
+	for _, e := range r.RegisteredEndpoints() {
+		if e, ok := e.(*tcp.Endpoint); ok && e.EndpointState() != tcp.StateTimeWait {
+			id := e.Info().(*stack.TransportEndpointInfo).ID
+			flows = append(flows, flow{id.LocalAddress.As4(), id.LocalPort, id.RemotePort})
+		}
+	}
+	return flows
+}

@@ -1,0 +1,77 @@
+package qemu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/crypto/ssh"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/driftdesk/driftdesk/internal/net/config"
+)
+
+const (
+	// DefaultCPUs is how many processors a guest has unless its Args say otherwise.
+	DefaultCPUs = 2
+	maxCPUs     = 64
+)
+
+// Settings are what a guest's Args say, in TOML.
+type Settings struct {
+	CPUs    int      `toml:"cpus"`
+	SSHKeys []string `toml:"ssh_keys,omitempty"` // public, each as in an authorized_keys file; the release before refuses any
+}
+
+// ParseSettings reads and checks a guest's Args.
+func ParseSettings(args string) (Settings, error) {
+	s := Settings{CPUs: DefaultCPUs}
+	if err := config.Decode([]byte(args), &s); err != nil {
+		return s, fmt.Errorf("the QEMU guest's settings: %w", err)
+	}
+	if s.CPUs < 1 || s.CPUs > maxCPUs {
+		return s, fmt.Errorf("a QEMU guest has from 1 to %d CPUs, not %d", maxCPUs, s.CPUs)
+	}
+	for i, key := range s.SSHKeys {
+		if !isSSHKey(key) {
+			return s, fmt.Errorf("SSH key %d is not one public key", i+1)
+		}
+	}
+	return s, nil
+}
+
+// Args undoes ParseSettings.
+func (s Settings) Args() string {
+	text, _ := toml.Marshal(s) // of numbers and strings
+	return string(text)
+}
+
+func isSSHKey(line string) bool {
+	_, _, _, _, err := ssh.ParseAuthorizedKey([]byte(line))
+	return err == nil && !strings.ContainsAny(line, "\r\n")
+}
+
+// ParseSSHKeys reads a file such as id_ed25519.pub or authorized_keys, also as Windows saves it. Its errors quote nothing of the file.
+func ParseSSHKeys(file []byte) (keys []string, _ error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Contains(text, []byte("PRIVATE KEY")) || bytes.HasPrefix(text, []byte("PuTTY-User-Key-File")) {
+		return nil, errors.New("it is a private key: give the public one, whose name usually ends in .pub")
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(line); isSSHKey(line) {
+			keys = append(keys, line)
+		} else if line != "" && line[0] != '#' {
+			return nil, fmt.Errorf("line %d is not a public key in OpenSSH's form, which starts as ssh-ed25519 AAAA does", i+1)
+		}
+	}
+	if keys == nil {
+		return nil, errors.New("it holds no key")
+	}
+	return keys, nil
+}

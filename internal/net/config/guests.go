@@ -1,0 +1,63 @@
+package config
+
+import (
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+)
+
+const publicTarget = "public"
+
+// A Target is one entry of guest_allow: "public", an IPv4 address or a range, with or without ":PORT" after it.
+type Target struct {
+	Public bool
+	Range  netip.Prefix // unless it is Public
+	Port   uint16       // zero for every port
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Target) UnmarshalText(text []byte) (err error) {
+	*t = Target{}
+	where, port, hasPort := strings.Cut(strings.TrimSpace(string(text)), ":")
+	number, _ := strconv.ParseUint(port, 10, 32)
+	if t.Public = where == publicTarget; !t.Public {
+		if !strings.Contains(where, "/") {
+			where += "/32"
+		}
+		t.Range, err = netip.ParsePrefix(where)
+	}
+	if t.Port = uint16(number); err != nil || hasPort && (t.Port == 0 || uint64(t.Port) != number) {
+		return fmt.Errorf(`%.60q is none of "public", an IPv4 address and a range, each with or without a port, as in "10.4.0.0/16:443"`, text)
+	}
+	if t.Range != t.Range.Masked() {
+		return fmt.Errorf("%.60q has bits beyond its length: the range is %v, and one address needs no length", text, t.Range.Masked())
+	}
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Target) MarshalText() ([]byte, error) {
+	text := []byte(publicTarget)
+	if !t.Public {
+		text = t.Range.AppendTo(nil)
+	}
+	if t.Port != 0 {
+		text = fmt.Appendf(text, ":%d", t.Port)
+	}
+	return text, nil
+}
+
+// A NameServer is an IP address, with a port unless that is 53.
+type NameServer struct{ netip.AddrPort }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *NameServer) UnmarshalText(text []byte) error {
+	const usualPort = 53
+	if address, err := netip.ParseAddr(string(text)); err == nil {
+		n.AddrPort = netip.AddrPortFrom(address, usualPort)
+	} else if n.AddrPort.UnmarshalText(text) != nil {
+		return fmt.Errorf("%.60q is not a name server's IP address, with or without a port", text)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package guestnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const (
+	// NIC is a Stack's one interface.
+	NIC = 1
+
+	// queued is how many packets a Stack holds for the guest. It drops any more.
+	queued = 4096
+)
+
+// A Stack is gVisor's, for IPv4, with one interface whose packets its owner carries. It is safe for concurrent use.
+type Stack struct {
+	*stack.Stack
+	Link *channel.Endpoint
+}
+
+// NewStack returns a stack with the address. Each of its TCP connections buffers so many bytes each way, and offers half of that as its window.
+func NewStack(address netip.Addr, bufferSize int) (*Stack, error) {
+	s := &Stack{Link: channel.New(queued, MTU, ""), Stack: stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
+	})}
+	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: NIC}})
+	option := func(o tcpip.SettableTransportProtocolOption) tcpip.Error {
+		return s.SetTransportProtocolOption(tcp.ProtocolNumber, o)
+	}
+	for _, err := range []tcpip.Error{
+		s.CreateNIC(NIC, s.Link),
+		s.AddProtocolAddress(NIC, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: Address(address).WithPrefix()}, stack.AddressProperties{}),
+		option(new(tcpip.TCPSACKEnabled(true))),
+		option(new(tcpip.TCPRecovery(0))), // RACK would take each pause of the guest for a loss
+		option(&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: bufferSize, Max: bufferSize}),
+		option(&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: bufferSize, Max: bufferSize}),
+	} {
+		if err != nil {
+			s.Destroy()
+			return nil, fmt.Errorf("set up a TCP/IP stack: %v", err)
+		}
+	}
+	return s, nil
+}
+
+// Address converts an IPv4 address for gVisor.
+func Address(a netip.Addr) tcpip.Address { return tcpip.AddrFrom4(a.As4()) }
+
+// Addr undoes Address.
+func Addr(a tcpip.Address) netip.Addr { return netip.AddrFrom4(a.As4()) }
+
+// Put gives the stack a copy of a packet from the guest.
+func (s *Stack) Put(packet []byte) {
+	p := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+	defer p.DecRef()
+	s.Link.InjectInbound(ipv4.ProtocolNumber, p)
+}
+
+// Take returns the next packet for the guest, or nil if there is none.
+func (s *Stack) Take() []byte { return flatten(s.Link.Read()) }
+
+// Await is Take, but returns nil only once ctx has ended.
+func (s *Stack) Await(ctx context.Context) []byte { return flatten(s.Link.ReadContext(ctx)) }
+
+func flatten(p *stack.PacketBuffer) []byte {
+	if p == nil {
+		return nil
+	}
+	defer p.DecRef()
+	content := p.ToBuffer()
+	defer content.Release()
+	return content.Flatten()
+}
+
+// Dial connects to a TCP port of the guest.
+func (s *Stack) Dial(ctx context.Context, port uint16) (*Conn, error) {
+	var events waiter.Queue
+	endpoint, err := s.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &events)
+	if err != nil {
+		return nil, errors.New(err.String())
+	}
+	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
+	events.EventRegister(&entry)
+	defer events.EventUnregister(&entry)
+	err = endpoint.Connect(tcpip.FullAddress{NIC: NIC, Addr: Address(Guest), Port: port})
+	if _, started := err.(*tcpip.ErrConnectStarted); started {
+		select {
+		case <-settled:
+			err = endpoint.LastError()
+		case <-ctx.Done():
+			endpoint.Close()
+			return nil, context.Cause(ctx)
+		}
+	}
+	if err == nil {
+		return NewConn(&events, endpoint), nil
+	}
+	endpoint.Close()
+	if _, refused := err.(*tcpip.ErrConnectionRefused); refused {
+		return nil, syscall.ECONNREFUSED
+	}
+	return nil, errors.New(err.String())
+}
+
+// A Conn is a TCP connection of a Stack.
+type Conn struct {
+	*gonet.TCPConn
+	endpoint tcpip.Endpoint
+}
+
+// NewConn takes over an endpoint that is connected.
+func NewConn(events *waiter.Queue, endpoint tcpip.Endpoint) *Conn {
+	return &Conn{gonet.NewTCPConn(events, endpoint), endpoint}
+}
+
+// Read never takes a reset for the end of the data. gVisor reports a reset only once, which may be to a Write.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
+		err = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
+	}
+	return n, err
+}
+
+// Reset ends the connection so that the other end sees an error.
+func (c *Conn) Reset() {
+	c.endpoint.Abort()
+	c.Close()
+}
