@@ -117,7 +117,7 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 // remember lets the shadow follow the desktop's first goal.
 func (t *transfer) remember(p *source.Parcel) {
 	if t.goal.first {
-		t.sender.source.Remember(p)
+		t.sender.source.Remember(p, t.goal.move != "")
 	}
 }
 

@@ -29,9 +29,9 @@ func (p *Parcel) Release() {
 	page.Return(p.olds)
 }
 
-// Remember keeps sent pages of memory, to make their next diffs against.
-func (s *Source) Remember(p *Parcel) {
-	if p.volume == protocol.Memory {
+// Remember keeps sent pages of memory, to make their next diffs against. A move would rather lose those than wait for a slow disk.
+func (s *Source) Remember(p *Parcel, moving bool) {
+	if p.volume == protocol.Memory && (!moving || !s.shadow.Stalling()) {
 		s.shadow.Put(p.numbers, p.hashes, p.content)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	// quiet is how long no page must have come before a cache that is not full is stored.
 	quiet = time.Second
 
+	// A disk that takes longer than this over appendPages is slower than a link of 100 Mbit/s can bring compressed pages.
+	slowSync = 150 * time.Millisecond
+
 	appendPages = 1024
 	packChunk   = 256
 )
@@ -78,7 +81,9 @@ func (m *Memory) write(batch map[page.Number]cached, version uint64) (err error)
 			}
 			return nil
 		})
+		began := time.Now()
 		err = errors.Join(s.Append(blocks, stamp), s.Sync())
+		m.slow.Store(time.Since(began) > slowSync)
 		page.Return(room)
 		for steps := 0; err == nil && s.Untidy() && steps < 16; steps++ {
 			_, err = s.Tidy()

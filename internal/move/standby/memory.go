@@ -54,6 +54,7 @@ type Memory struct {
 	done   chan struct{}
 
 	failed atomic.Bool // the store takes no more until it is opened again
+	slow   atomic.Bool // its last sync was
 
 	mu      sync.RWMutex
 	room    *sync.Cond
@@ -158,10 +159,19 @@ func (m *Memory) Put(numbers []page.Number, hashes []page.Hash, content []byte) 
 	}
 }
 
+// Stalling reports whether Put would have to wait for a slow disk.
+func (m *Memory) Stalling() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.full() && m.slow.Load()
+}
+
+func (m *Memory) full() bool { return len(m.fresh) >= m.limit+m.limit/2 }
+
 func (m *Memory) awaitRoom() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for len(m.fresh) >= m.limit+m.limit/2 {
+	for m.full() {
 		m.room.Wait()
 	}
 }

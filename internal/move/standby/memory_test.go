@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -226,6 +227,42 @@ func TestAFailingDiskLosesPagesAndHoldsUpNobody(t *testing.T) {
 	require.True(t, m.failed.Load())
 	require.Equal(t, page.Absent, get(t, m, 0))
 	require.True(t, m.Lost())
+}
+
+// A slowFS takes its time over each sync.
+type (
+	slowFS   struct{ vfs.FS }
+	slowFile struct{ vfs.File }
+)
+
+func (f slowFS) Create(path string) (vfs.File, error) {
+	file, err := f.FS.Create(path)
+	return slowFile{file}, err
+}
+
+func (f slowFS) Open(path string) (vfs.File, error) {
+	file, err := f.FS.Open(path)
+	return slowFile{file}, err
+}
+
+func (f slowFile) Sync() error {
+	time.Sleep(2 * slowSync)
+	return f.File.Sync()
+}
+
+func TestACopyOnASlowDiskSaysSoBeforeAPutWouldWait(t *testing.T) {
+	t.Parallel()
+	const count = 16 * leastCached
+	s, err := store.Open(slowFS{vfs.OS}, t.TempDir(), count)
+	require.NoError(t, err)
+	m := storedMemory(s, discard)
+	m.image.Store(testImage(t))
+	defer m.abandon()
+	require.False(t, m.Stalling())
+	for n := page.Number(0); !m.Stalling(); n++ {
+		require.Less(t, int(n), count)
+		put(m, n, text)
+	}
 }
 
 func TestReadsAreTrueWhilePagesAreReplacedAndStored(t *testing.T) {
