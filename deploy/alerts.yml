@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} has given up on {{ $value }} of its nodes. Run 'driftdesk status'."
+      - alert: DriftdeskNodeAiling
+        expr: sum by (site, cause) (driftdesk_site_ailing_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.site }} run badly ({{ $labels.cause }}). Run 'driftdesk status'."
       - alert: DriftdeskFailoverStuck
         expr: sum by (site) (driftdesk_site_recovering_desktops) > 0
         for: 2m
@@ -81,7 +87,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Syncs on {{ $labels.node }} take over 250 ms, and desktops' writes wait for them."
+          summary: "Syncs on {{ $labels.node }} take over 250 ms. Desktops' writes will wait if a second disk slows."
       - alert: DriftdeskDiskFills
         expr: driftdesk_disk_free_bytes / driftdesk_disk_size_bytes < 0.1
         for: 10m

@@ -28,6 +28,7 @@
  *   Ledger   Atomic, and never loses a committed entry. L3 and "site recover" are not checked.
  *            A replica, and the node that counts answers, may act on an old view of it.
  *   Disk     A position. A copy by hash tree is one step, and so is a boot with its first record.
+ *            Any sync may be put off for as long as others can act, which covers slow disks.
  *   Scope    One desktop, one write and one failover. Another site's replicas are not modelled.
  */
 #ifndef N
@@ -106,8 +107,9 @@ typedef Attempt {
   unsigned opened : 3;       /* on disk: has logged OPEN */
   unsigned barred : 3;       /* in memory: has said NO, or is a witness */
   /* messages */
-  bit prepare, delta, ready, release, open, openAck, moved, stayed;
+  bit prepare, delta, ready, release, open, moved, stayed;
   unsigned sealed : 3;
+  unsigned openAcks : 3;
   bit has;                   /* a replica reports OPEN to its ledger */
   bit abandon;               /* the source's host reports resuming to its ledger */
   unsigned noListed : 3;     /* NO, from a listed replica */
@@ -140,7 +142,8 @@ unsigned fenced : 3;         /* their view of the ledger has the failover's epoc
 bit siteDead;
 mtype dstLease = HELD;
 byte write;                  /* message: the position of the one write */
-bit writeAck;
+bit spilled;                 /* its host has it in a file that dies with the machine, and not yet on disk */
+unsigned writeAcks : 3;      /* message: the peers that have synced it */
 unsigned readListed : 3;     /* failover: who has answered */
 unsigned readAny : 3;
 byte best, bestNode;         /* failover: the newest disk among the answers */
@@ -161,6 +164,7 @@ bit dstRan, acked;
 #endif
 #define SRC_RUNS       (src == RUN && srcLease != EXPIRED)
 #define DST_RUNS(a)    (t[a].host == RUN && dstLease != EXPIRED)
+#define RESUMED(a, r)  (r == 0 && (t[a].host == LOGGED || t[a].host == RUN))
 #define OWNS(a)        (t[a].record == MOVED || (t[a].record == FORGOTTEN && t[a].moved))
 #define OWNS_STALE(a)  (OWNS(a) && t[a].stale)
 #define IS_OPEN(a)     (t[a].record == PREPARED)
@@ -173,12 +177,18 @@ bit dstRan, acked;
 #define C2(e)        WITHIN(2, e > lastEpoch); lastEpoch = e
 #define C3_SOURCE    WITHIN(3, !dstRan)        /* the source's state is the newest */
 #define C3_WRITE     WITHIN(3, !(booted && acked) || best == write); CLAIM(3, !booted || best != EMPTY)
+#define C3_READ      WITHIN(3, !(acked && OWNER_RUNS) || HELD_AT(WRITER) == write)
 #define C5_MEMORY    WITHIN(5, HOST_FAULTS || !(srcBooted || booted))
 /* When nothing but a fault can happen, the desktop runs and its write is acknowledged, unless it ended with its site. */
 #define MAY_WRITE    (SUM(DST_RUNS) || (INSIDE && SRC_RUNS && armed == N))
 #define C5           CLAIM(5, BEYOND || (siteDead && gone) || (RUNNING == 1 && (acked || !MAY_WRITE)))
 
-#define STEP(guard, action) :: d_step { (guard) -> action; C1; C3_WRITE; C5_MEMORY }
+/* Acknowledgements that nobody waits for are never read again, so clearing them only saves states. */
+#define DROP_ACKS(a) t[a].openAcks = (t[a].host == ASKED -> t[a].openAcks : 0);
+#define AWAITS_ACKS  (!acked && OWNER_RUNS)
+#define TIDY         DROP_ACKS(0) DROP_ACKS(N-1) writeAcks = (AWAITS_ACKS -> writeAcks : 0)
+
+#define STEP(guard, action) :: d_step { (guard) -> action; TIDY; C1; C3_WRITE; C3_READ; C5_MEMORY }
 #define HERE(guard, action)  STEP(!siteDead && (guard), action)
 #define AT(r, guard, action) HERE(!IN(dead, r) && (guard), action)
 
@@ -195,7 +205,7 @@ inline sayNo(a, r) {
   t[a].noListed = t[a].noListed | (listed & B(r));
   t[a].noMistaken = t[a].noMistaken | (damaged & B(r));
   t[a].barred = t[a].barred | B(r);
-  t[a].host = (r != 0 -> t[a].host : (t[a].host == ASKED || t[a].host == WAITING -> WAITING : DEAD))
+  t[a].host = (r != 0 || RESUMED(a, r) -> t[a].host : (t[a].host == ASKED || t[a].host == WAITING -> WAITING : DEAD))
 }
 inline accept(a) {
   highest = EPOCH(a); t[a].record = PREPARED; dstLease = HELD; damaged = 0
@@ -209,7 +219,7 @@ inline verdict(a, v) {
   t[a].record = v; t[a].moved = (v == MOVED); t[a].stayed = (v == STAYED);
   t[a].has = 0; t[a].noAny = 0; t[a].noMistaken = 0; t[a].noListed = t[a].noListed & PEERS; t[a].sealed = 0;
   if
-  :: v == MOVED -> t[a].opened = 0; t[a].barred = 0; t[a].open = 0; t[a].openAck = 0
+  :: v == MOVED -> t[a].opened = 0; t[a].barred = 0; t[a].open = 0; t[a].openAcks = 0
   :: v == STAYED && !INSIDE -> pos[0] = EMPTY; pos[1] = EMPTY; pos[2] = EMPTY; listed = VOTERS; dstLease = HELD
   :: else
   fi;
@@ -247,11 +257,12 @@ inline logOpen(a, r) {
 #define DESTINATION(a) \
   /* M2 */ HERE(t[a].prepare && highest < EPOCH(a) && !SUM(IS_OPEN) && !OWNS(0) && ((dead | lost) & VOTERS) == 0, \
                 accept(a); listed = VOTERS) \
-  /* M4 */ AT(0, t[a].delta && IS_OPEN(a) && t[a].host == IDLE && (t[a].sealed == PEERS || BREAK == 23), \
+  /* M4 */ AT(0, t[a].delta && IS_OPEN(a) && t[a].host == IDLE && (t[a].sealed != 0 || BREAK == 23), \
                 pos[0] = (pos[0] > IMAGE -> pos[0] : IMAGE); t[a].host = READY; t[a].ready = 1; t[a].sealed = 0) \
   /* M6 */ AT(0, t[a].release && t[a].host == READY, \
                 t[a].host = ASKED; t[a].open = 1; t[a].opened = t[a].opened | (BREAK == 2)) \
-           AT(0, t[a].host == ASKED && t[a].openAck, logOpen(a, 0); t[a].host = LOGGED) \
+           AT(0, t[a].host == ASKED && t[a].openAcks != 0, logOpen(a, 0); t[a].host = LOGGED) \
+           AT(0, t[a].host == ASKED && SIZE(t[a].openAcks) >= (BREAK == 33 -> 1 : 2), t[a].host = LOGGED) \
   /* M6, S2 */ \
            AT(0, t[a].host == LOGGED || ((t[a].host == ASKED || t[a].host == WAITING) && OWNS(a)), \
                 t[a].host = RUN; \
@@ -261,8 +272,8 @@ inline logOpen(a, r) {
   /* S3 */ HERE(t[a].prepare && !t[a].stayed && (t[a].record == UNKNOWN || t[a].record == FORGOTTEN), \
                 highest = (BREAK == 5 || highest > EPOCH(a) -> highest : EPOCH(a)); t[a].stayed = 1) \
            HERE(!INSIDE && t[a].record == MOVED && (CLOSED(a) || (BREAK == 6 && onward)), t[a].record = FORGOTTEN) \
-  /* D1 */ AT(0, DST_RUNS(a) && !write && TAKES(0, DST_WRITE), pos[0] = DST_WRITE; write = DST_WRITE) \
-           AT(0, t[a].host == RUN && write == DST_WRITE && writeAck && !acked, acked = 1) \
+  /* D1 */ AT(0, DST_RUNS(a) && !write && TAKES(0, DST_WRITE), spilled = 1; write = DST_WRITE) \
+           AT(0, t[a].host == RUN && write == DST_WRITE && ON_TWO && !acked, acked = 1) \
   /* L2 */ HERE(OWNS(a) && !onward && dstLease == HELD && (t[a].host == DEAD || IN(lost, 0)), dstLease = REVOKED) \
   /* a completed move to a third site */ \
            AT(0, ONWARD && OWNS(a) && dstLease == HELD && t[a].host == RUN, \
@@ -271,16 +282,17 @@ inline logOpen(a, r) {
 
 #define VOTER(a, r) \
   /* M7, S1 */ \
-           AT(r, IN(VOTERS, r) && IS_OPEN(a) && !IN(t[a].noAny, r) && \
+           AT(r, IN(VOTERS, r) && IS_OPEN(a) && !IN(t[a].noAny, r) && (!RESUMED(a, r) || BREAK == 34) && \
                  (!IN(t[a].opened, r) || (BREAK == 18 && IN(t[a].barred, r))), sayNo(a, r)) \
-  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && IN(t[a].opened, r), t[a].has = 1)
+  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && (IN(t[a].opened, r) || RESUMED(a, r)), t[a].has = 1)
 
 #define PEER(a, r) \
   /* M4 */ AT(r, IN(PEERS, r) && t[a].delta && IS_OPEN(a) && t[a].host == IDLE && !IN((t[a].sealed | t[a].barred), r) && BREAK != 23, \
                 pos[r] = (pos[r] > IMAGE -> pos[r] : IMAGE); t[a].sealed = t[a].sealed | B(r)) \
+           AT(r, IN(PEERS, r) && t[a].ready && IS_OPEN(a) && !IN(t[a].barred, r) && pos[r] < IMAGE && BREAK != 23, pos[r] = IMAGE) \
   /* M6 */ AT(r, IN(PEERS, r) && t[a].open && !IN(t[a].opened, r) && (!IN(t[a].barred, r) || (BREAK == 13 && IN(listed, r))), \
-                logOpen(a, r); t[a].openAck = 1) \
-           AT(r, !t[a].openAck && IN(t[a].opened, r) && IN(listed, r), t[a].openAck = 1)
+                logOpen(a, r); t[a].openAcks = t[a].openAcks | B(r)) \
+           AT(r, t[a].host == ASKED && !IN(t[a].openAcks, r) && IN(t[a].opened, r) && IN(listed, r), t[a].openAcks = t[a].openAcks | B(r))
 
 /* The disk's owner is the destination's host, or inside a site the source's until MOVED. */
 #define SRC_OWNS    (INSIDE && !gone)
@@ -290,14 +302,17 @@ inline logOpen(a, r) {
 #define SETTLED     (SRC_OWNS -> pending == NONE : SUM(OWNS) && !onward)
 #define RECOVERING  (SETTLED && OWNER_LEASE != HELD && !booted)
 #define WRITER      (write == SRC_WRITE -> 1 : 0)
+#define HELD_AT(r)  (spilled && r == WRITER -> write : pos[r])
+#define ON_TWO      (SIZE(writeAcks) + (pos[WRITER] == write || BREAK == 31) >= 2)
 #define TAKES(r, w) (!IN(fenced, r) && !(BREAK == 16 && w == SRC_WRITE && IN(t[0].opened, r)))
 
 #define REPLICA(r) \
   /* D1 */ AT(r, write && r != WRITER && pos[r] < write && TAKES(r, write) && (IN(listed, r) || (BREAK == 22 && !IN(members, r))), \
-                pos[r] = write; writeAck = 1) \
-           AT(r, write && r != WRITER && pos[r] == write && !writeAck && TAKES(r, write) && IN(listed, r), writeAck = 1) \
+                pos[r] = write; writeAcks = writeAcks | B(r)) \
+           AT(r, write && r != WRITER && pos[r] == write && AWAITS_ACKS && !IN(writeAcks, r) && TAKES(r, write) && IN(listed, r), \
+                writeAcks = writeAcks | B(r)) \
   /* D2 */ AT(r, SETTLED && OWNER_LEASE == HELD && OWNER_RUNS && r != OWNER && !IN((listed | lost), r), \
-                pos[r] = pos[OWNER]; members = members | B(r); listed = listed | B(r); damaged = damaged & ~B(r)) \
+                pos[r] = HELD_AT(OWNER); members = members | B(r); listed = listed | B(r); damaged = damaged & ~B(r)) \
   /* D3 */ AT(r, RECOVERING && IN(members, r) && !IN((readAny | lost), r), \
                 bestNode = (readAny == 0 || pos[r] > best -> r : bestNode); best = (pos[r] > best -> pos[r] : best); \
                 readAny = readAny | B(r); readListed = readListed | (listed & B(r)); \
@@ -308,7 +323,7 @@ inline logOpen(a, r) {
 /* What a node has sent in an attempt may be lost for good. */
 #define UNSEND(a) \
   t[a].noListed = t[a].noListed & ~B(r); t[a].noAny = t[a].noAny & ~B(r); t[a].has = 0; \
-  t[a].openAck = (r != 0 -> 0 : t[a].openAck); t[a].abandon = (INSIDE && r == 1 -> 0 : t[a].abandon);
+  t[a].openAcks = t[a].openAcks & ~B(r); t[a].abandon = (INSIDE && r == 1 -> 0 : t[a].abandon);
 
 /* Whoever joins after an attempt was opened is only its witness (X2). */
 inline witness(a, n) {
@@ -325,7 +340,7 @@ inline dropReadings(n) {
   fi
 }
 inline endNode(n) {
-  endProcess(0, n); endProcess(N-1, n); dropReadings(n); damaged = damaged & ~B(n);
+  endProcess(0, n); endProcess(N-1, n); dropReadings(n); damaged = damaged & ~B(n); spilled = spilled && n != WRITER;
   if :: INSIDE && n == 1 -> src = DEAD; srcAttempt = NONE :: else fi
 }
 inline restartSourceDaemon() {
@@ -351,8 +366,10 @@ active proctype world() {
        EACH(DESTINATION)
        REPLICA(0) REPLICA(1) REPLICA(2)
        /* D1, by a source inside the site */
-       AT(1, INSIDE && SRC_RUNS && armed == N && srcAttempt == NONE && !write && TAKES(1, SRC_WRITE), pos[1] = SRC_WRITE; write = SRC_WRITE)
-       AT(1, src == RUN && write == SRC_WRITE && writeAck && !acked, acked = 1)
+       AT(1, INSIDE && SRC_RUNS && armed == N && srcAttempt == NONE && !write && TAKES(1, SRC_WRITE), spilled = 1; write = SRC_WRITE)
+       AT(1, src == RUN && write == SRC_WRITE && ON_TWO && !acked, acked = 1)
+       /* D1: the host's own sync, which no failover waits for */
+       HERE(spilled && !IN(fenced, WRITER), pos[WRITER] = write; spilled = 0)
        /* D3, D4 */
        HERE(RECOVERING && OWNER_LEASE == EXPIRED && readAny != 0 && QUORUM(members, readListed, readAny) && (best != EMPTY || BREAK == 27),
             C2(armed + 2); WITHIN(3, (SRC_OWNS -> !dstRan : !SUM(OWNS_STALE)));
@@ -385,7 +402,7 @@ active proctype world() {
           :: else ->
              if
              :: d_step {                                    /* its daemon restarts (X2) */
-                  EACH(ADOPT) fenced = (BREAK == 20 -> fenced & ~B(r) : fenced);
+                  EACH(ADOPT) fenced = (BREAK == 20 -> fenced & ~B(r) : fenced); spilled = spilled && !(BREAK == 32 && r == WRITER);
                   if :: INSIDE && r == 1 -> restartSourceDaemon() :: else fi
                 }
              :: d_step { MAY_LOSE_PROCESS ->                /* it restarts */

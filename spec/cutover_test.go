@@ -83,6 +83,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a lost site is taken to have kept the desktop", "FAULTS=0 SITE_LOSS=1", "1"},
 		{"a failover assigns a disk that has changed since it was read", "FAULTS=1", "3"},
 		{"a damaged copy is wiped while it is listed", "FAULTS=1", stale},
+		{"a write that the host has not synced needs only one peer", "FAULTS=0", "3"},
+		{"a restarted daemon forgets the writes that only its peers have synced", "FAULTS=1", "3"},
+		{"one peer's OPEN is enough without the host's", "FAULTS=2", stale},
+		{"a host that has resumed says NO until its own OPEN is synced", "FAULTS=2 LOSSES=2 BEYOND=1", "1"},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
 		t.Run(fmt.Sprint(i+1, " ", c.name), c.check)

@@ -53,6 +53,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if n.Health != ledger.Up && agent.Current() {
 			alarm("%s %s", node, ailments[n.Health])
 		}
+		if n.Ailment.Cause != "" && n.Health <= ledger.Down {
+			alarm("%s %s: %s; %s", node, ledger.Causes[n.Ailment.Cause], n.Ailment.Reading, remedy(state, node))
+		}
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}
@@ -134,6 +137,17 @@ var ailments = map[ledger.Health]string{
 	ledger.Sick:   "cannot write to its disk, and its replicas go to other nodes",
 	ledger.Gone:   "is silent, and its desktops and replicas go to other nodes",
 	ledger.Lost:   "was declared lost; take it out of the roster with 'driftdesk roster expel', and add a node of another name",
+}
+
+// remedy says what a site does about a node's ailment.
+func remedy(state *ledger.State, node cluster.Node) string {
+	switch {
+	case !state.Ailing(node):
+		return "other nodes are no better, so nothing is moved"
+	case state.Drains[node].Unasked:
+		return "its desktops are moved to other nodes until it recovers"
+	}
+	return "it is the last to be given anything new until it recovers"
 }
 
 // stuckOn says what a desktop's attempt or failover waits for, if it has one.

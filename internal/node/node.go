@@ -242,6 +242,7 @@ func (n *node) open(ctx context.Context) error {
 	handle, err := site.OpenHandle(site.Config{
 		Self: self, Roster: n.roster, Release: release.Name(), Memory: int64(n.cfg.Memory), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
+		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"),
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:     func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,
@@ -252,6 +253,7 @@ func (n *node) open(ctx context.Context) error {
 	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
 		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, "standbys"), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
+		FS: vfs.ForCache(handle.SlowDisk),
 		Dial: func(ctx context.Context, to cluster.Node) (net.Conn, error) {
 			return n.mail.transport.Dial(ctx, to, standby.Service)
 		},

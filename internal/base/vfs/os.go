@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -95,7 +96,12 @@ func (f osFile) Size() (int64, error) {
 }
 
 func (f osFile) Sync() error {
-	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var synced error
+	if err := cmp.Or(conn.Control(func(fd uintptr) { synced = unix.Fdatasync(int(fd)) }), synced); err != nil { // the file may be closed meanwhile
 		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 	}
 	return nil

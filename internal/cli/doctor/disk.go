@@ -20,7 +20,7 @@ import (
 
 const (
 	trialSyncs  = 100
-	slowestSync = 50 * time.Millisecond // that the freeze's promise allows for
+	slowestSync = 50 * time.Millisecond // that leaves a cutover its time
 )
 
 // existing returns dir, or the folder in which it would be made.
@@ -55,7 +55,7 @@ func syncs(ctx context.Context, node config.Node) []Finding {
 	slowest := times[len(times)-1]
 	f := fine("sync", "a sync in %s takes %v, and at most %v", node.DataDir, times[len(times)/2].Round(10*time.Microsecond), slowest.Round(10*time.Microsecond))
 	if slowest > slowestSync {
-		f.Level, f.Remedy = Warn, fmt.Sprintf("over %v, moves are abandoned or freeze for longer: give data_dir an SSD of its own, with power-loss protection", slowestSync)
+		f.Level, f.Remedy = Warn, fmt.Sprintf("over %v on two nodes, writes wait and moves are abandoned: give data_dir an SSD of its own, with power-loss protection", slowestSync)
 	}
 	return []Finding{f}
 }

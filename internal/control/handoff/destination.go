@@ -53,6 +53,8 @@ type Destination struct {
 	reason   string           // for declining
 	root     page.Hash        // of the disk at the pause
 	unsealed []cluster.Member // the peers that have not confirmed it
+	unopened []cluster.Member // the peers that have not logged OPEN
+	readyBy  clock.Time       // with the peers that have sealed by then, once this host and one have
 	frozeAt  clock.Time       // estimated
 	repeat   repeater
 
@@ -74,7 +76,8 @@ func (d *Destination) Verified(now clock.Time, root page.Hash) bool {
 	if d.phase != receiving {
 		return false
 	}
-	d.phase, d.root, d.unsealed = sealing, root, slices.Clone(d.replicas[1:])
+	d.phase, d.root, d.readyBy = sealing, root, Never
+	d.unsealed, d.unopened = slices.Clone(d.replicas[1:]), slices.Clone(d.replicas[1:])
 	d.repeat.start(now)
 	return true
 }
@@ -109,10 +112,16 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 			d.phase, d.frozeAt = asking, now.Add(-msg.Paused-roundTrip/2)
 			d.repeat.start(now)
 		}
-	case Opened:
-		if d.phase == asking && peer {
+	case Opened: // M6
+		if !peer || d.phase != asking && d.phase != logging {
+			return
+		}
+		if d.phase == asking {
 			d.phase = logging
 			d.port.LogOpen()
+		}
+		if d.unopened = slices.DeleteFunc(d.unopened, func(m cluster.Member) bool { return m == from }); len(d.replicas)-len(d.unopened) > 2 {
+			d.Logged(now)
 		}
 	case Poll: // S1
 		d.Decline("the destination's ledger stopped waiting for the last delta")
@@ -122,38 +131,49 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 	}
 }
 
-// Logged says that OPEN is synced here.
+// Logged says that OPEN is synced here, or at two peers.
 func (d *Destination) Logged(now clock.Time) {
-	d.phase = running
-	d.port.Run(now.Sub(d.frozeAt))
+	if d.phase == logging {
+		d.phase = running
+		d.port.Run(now.Sub(d.frozeAt))
+	}
 }
 
 // Tick does what is due. It must also be called when the lease or the replica changes.
 func (d *Destination) Tick(now clock.Time) clock.Time {
-	holds := d.phase == sealing && d.port.Holds(d.root)
-	if holds && !d.synced {
-		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
-	}
-	if holds && len(d.unsealed) == 0 && d.port.LeaseEnd().Sub(now) >= MinLease { // M4
+	if d.phase == sealing && d.sealed(now) && d.port.LeaseEnd().Sub(now) >= MinLease { // M4
 		d.phase = ready
 		d.repeat.start(now)
 	}
-	if d.phase < sealing || d.phase > asking {
+	if d.phase < sealing || d.phase > logging {
 		return Never
 	}
 	if d.repeat.due(now, quickRepeat) {
+		for _, peer := range d.unsealed {
+			d.port.Send(peer.Node, Seal{d.id, d.root})
+		}
 		switch d.phase {
-		case sealing:
-			for _, peer := range d.unsealed {
-				d.port.Send(peer.Node, Seal{d.id, d.root})
-			}
 		case ready:
 			d.port.Send(d.source, Ready{d.id, d.ownSync + d.peerSync})
-		default:
-			for _, peer := range d.replicas[1:] {
+		case asking, logging:
+			for _, peer := range d.unopened {
 				d.port.Send(peer.Node, Open{d.id})
 			}
 		}
 	}
 	return d.repeat.next
+}
+
+// sealed reports whether this host and a peer have synced the disk, and any other peer has too or has had its time.
+func (d *Destination) sealed(now clock.Time) bool {
+	if !d.port.Holds(d.root) {
+		return false
+	}
+	if !d.synced {
+		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
+	}
+	if len(d.unsealed) < len(d.replicas)-1 {
+		d.readyBy = min(d.readyBy, now.Add(sealPatience))
+	}
+	return len(d.unsealed) == 0 || now >= d.readyBy
 }

@@ -28,6 +28,9 @@ type Drain struct {
 	// Removing makes a node give up its replicas, standbys and seat as well.
 	Removing bool `cbor:",omitempty"`
 
+	// Unasked means that the site began it, because the node's disk is failing, and will end it.
+	Unasked bool `cbor:",omitempty"`
+
 	// To are the sites that the desktops of the whole site may go to.
 	To []cluster.Site `cbor:",omitempty"`
 }
@@ -76,7 +79,7 @@ func (c StartDrain) apply(t *txn) error {
 		return fmt.Errorf("site %s %w, and would be left with %d: add a node first", t.Site, ErrTooFew, left)
 	}
 	drain, known := t.Drains[c.Node]
-	if !known {
+	if !known || drain.Unasked {
 		drain = Drain{By: c.By, Since: t.now, Desktops: len(t.matching(func(d *Desktop) bool { return d.runsOn(c.Node) }))}
 	}
 	drain.Changed, drain.Removing, drain.To = t.now, drain.Removing || c.Removing, c.To

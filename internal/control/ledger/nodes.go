@@ -36,6 +36,7 @@ type Node struct {
 	Version     int    `cbor:",omitempty"` // of the protocol, that it speaks
 	Memory      int64  // for desktops
 	Space       Space
+	Ailment     Ailment `cbor:",omitzero"`
 	Health      Health
 	Heard       time.Time // when it was last heard from, if it is not up
 }
@@ -70,6 +71,7 @@ func (t *txn) join(b batch) {
 	if old.Health > Up {
 		since = old.Heard
 	}
+	t.relieve(t.by.Node)
 	t.touch(t.by.Node, func(d *Desktop) {
 		if old.Incarnation != t.by.Incarnation {
 			d.revoke(t.by.Node, since, "its node restarted")

@@ -17,10 +17,11 @@ func (s *State) Degraded(d *Desktop) bool {
 	return len(d.Replicas) < Replication || len(d.Shunned) > 0 || slices.ContainsFunc(d.Replicas, func(m cluster.Member) bool { return !s.Live(m) })
 }
 
-// upNodes returns the nodes that are up, lightest first by the given weight, but those that are being drained last.
+// upNodes returns the nodes that are up, lightest first by the given weight, but those that are ailing and then those that are being drained last.
 func (s *State) upNodes(weight func(cluster.Node) int64) []cluster.Node {
 	nodes := slices.DeleteFunc(slices.Collect(maps.Keys(s.Nodes)), func(n cluster.Node) bool { return s.Nodes[n].Health != Up })
 	slices.SortFunc(nodes, func(a, b cluster.Node) int { return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a, b)) })
+	nodes = s.wellFirst(nodes)
 	return slices.Concat(slices.DeleteFunc(slices.Clone(nodes), s.Draining), slices.DeleteFunc(nodes, s.open))
 }
 
@@ -92,7 +93,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 			full = append(full, n)
 		}
 	}
-	hosts := slices.DeleteFunc(among(slices.Concat(holders, []cluster.Node{d.Host.Node}, held, up), usable), t.Draining)
+	hosts := t.wellFirst(slices.DeleteFunc(among(slices.Concat(holders, []cluster.Node{d.Host.Node}, held, up), usable), t.Draining))
 	if want != "" {
 		hosts = []cluster.Node{want}
 	}
@@ -103,7 +104,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 	}
 	at, err := t.room(hosts, func(host cluster.Node) []cluster.Node {
 		heirs := among(t.heirsOf(d, host), usable)
-		return append(among(heirs, held), heirs...)
+		return t.wellFirst(append(among(heirs, held), heirs...))
 	}, memory)
 	if err != nil {
 		return err
@@ -131,7 +132,7 @@ func (t *txn) bequeath(d *Desktop) {
 	case len(replicas) == 0:
 		d.Heir = ""
 		return
-	case indexOf(replicas, d.Heir) >= 0 && t.Nodes[d.Heir].Health <= worst && suits(d.Heir) && !t.Draining(d.Heir):
+	case indexOf(replicas, d.Heir) >= 0 && t.Nodes[d.Heir].Health <= worst && suits(d.Heir) && !t.Draining(d.Heir) && !t.Ailing(d.Heir):
 		return
 	}
 	d.Heir = ""
@@ -147,7 +148,7 @@ func (t *txn) bequeath(d *Desktop) {
 }
 
 // recruit chooses the node, if any, that should become a replica next: the target of a move inside the site, a
-// node with memory for a desktop that no replica has any for, or a spare for a replica that is missing, gone, shunned or being removed.
+// node with memory for a desktop that no replica has any for, or a spare for a replica that is missing, gone, shunned, failing or being removed.
 func (t *txn) recruit(d *Desktop) {
 	joining := d.Joining
 	d.Joining, d.Leaving = "", ""
@@ -162,7 +163,7 @@ func (t *txn) recruit(d *Desktop) {
 	}
 	var worst cluster.Node
 	for _, m := range d.Replicas {
-		if m.Node != d.Host.Node && (worst == "" || health(m.Node) >= health(worst)) {
+		if m.Node != d.Host.Node && (worst == "" || health(m.Node) > health(worst) || health(m.Node) == health(worst) && !t.Failing(worst)) {
 			worst = m.Node
 		}
 	}
@@ -174,7 +175,7 @@ func (t *txn) recruit(d *Desktop) {
 	if d.Crowded && d.Heir == "" {
 		candidates = append(candidates, slices.DeleteFunc(spares(), func(n cluster.Node) bool { return t.Free(n) < d.memory() })...)
 	}
-	if len(d.Replicas) < Replication || health(worst) >= Sick {
+	if len(d.Replicas) < Replication || health(worst) >= Sick || t.Failing(worst) {
 		candidates = append(candidates, spares()...)
 	}
 	for _, n := range candidates {

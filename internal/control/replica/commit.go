@@ -1,35 +1,55 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // A commit is one turn of work on a store, off the loop.
 type commit struct {
+	first   bool // of this daemon
 	reopen  bool
+	staged  []change
 	changes []change
 	size    int // of all that awaits this sync
 	sync    bool
 
-	stamp  store.Stamp
-	tree   *hashtree.Tree
-	untidy bool
-	err    error
+	spilled []change // by an earlier daemon
+	stamp   store.Stamp
+	tree    *hashtree.Tree
+	untidy  bool
+	err     error
 }
 
 func (c *commit) run(r *Replica) {
 	if c.reopen {
-		if old := r.Store(); old != nil {
-			_ = old.Close() // it has failed already
-		}
-		s, err := store.Open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
-		if c.err = err; err != nil {
+		if c.err = c.open(r); c.err != nil {
 			return
 		}
-		r.store.Store(s)
 	}
-	c.err = c.write(r.Store())
+	if c.err = c.write(r.Store()); c.err == nil && c.first {
+		_ = r.cfg.Spills.FS.RemoveAll(r.cfg.SpillDir) // files that stay are behind the store, and are never replayed
+	}
+}
+
+func (c *commit) open(r *Replica) error {
+	if old := r.Store(); old != nil {
+		_ = old.Close() // it has failed already
+	}
+	s, err := store.Open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
+	if err != nil {
+		return err
+	}
+	for _, ch := range c.staged {
+		s.Stage(ch.written())
+	}
+	if r.store.Store(s); !c.first {
+		return nil
+	}
+	c.spilled, err = readSpills(r.cfg.Spills.FS, r.cfg.SpillDir, s.Stamp().Position)
+	return err
 }
 
 func (c *commit) write(s *store.Store) error {
@@ -40,7 +60,7 @@ func (c *commit) write(s *store.Store) error {
 		}
 	}
 	c.stamp = s.Stamp()
-	for _, ch := range c.changes {
+	for _, ch := range slices.Concat(c.spilled, c.changes) {
 		next := c.stamp
 		next.Opened = max(next.Opened, ch.opened)
 		if ch.position != nil {

@@ -163,8 +163,8 @@ func (l *peerConn) probed(p Probed) {
 	switch {
 	case l.phase == probing:
 		l.phase, l.written = copying, map[page.Number]bool{}
-		l.w.r.flush(l.inSession(func() {
-			l.ours = l.w.r.tree
+		l.w.r.show(l.inSession(func() {
+			l.ours = l.w.r.Tree()
 			l.descent = hashtree.NewDescent(l.ours, p.Root)
 			l.descend(1)
 		}))

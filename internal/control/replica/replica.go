@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
@@ -44,11 +45,18 @@ type Config struct {
 	Log     *slog.Logger
 	Send    func(to cluster.Node, msg any)
 
+	// Spills has the folder SpillDir, which whoever removes Dir must remove too.
+	Spills   *Spills
+	SpillDir string
+
 	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
 	Copies, Tidying *Throttle
 
 	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
 	MayWrite func(cluster.Member, store.Term) bool
+
+	// MaySpill reports whether the node's next daemon is sure to read spills.
+	MaySpill func() bool
 
 	// Frozen reports whether the replica must stay as it is for now. Writers are asked to wait.
 	Frozen func() bool
@@ -76,6 +84,7 @@ type Replica struct {
 	err     error // why the store must be opened again
 	damaged bool
 	closing func()
+	spiller
 
 	stamp store.Stamp    // durable
 	tree  *hashtree.Tree // durable; nil until the store is open
@@ -97,6 +106,7 @@ type change struct {
 	mend     bool // write a block only over a rotten copy of itself
 	touch    bool // write a record even if nothing changes
 	more     bool // the next change is about to come, and one sync should serve both
+	queued   clock.Time
 	done     func()
 }
 
@@ -126,8 +136,13 @@ func (r *Replica) Idle() bool { return r.Usable() && len(r.queue) == 0 }
 // Stamp returns what is durable.
 func (r *Replica) Stamp() store.Stamp { return r.stamp }
 
-// Tree returns the hashes of what is durable. It may be read from any goroutine, and must not be Set.
-func (r *Replica) Tree() *hashtree.Tree { return r.tree }
+// Waiting returns how long the oldest change that is not yet durable has waited for the disk.
+func (r *Replica) Waiting() time.Duration {
+	if len(r.queue) == 0 {
+		return 0
+	}
+	return r.cfg.Loop.Now().Sub(r.queue[0].queued)
+}
 
 // Holds reports whether the replica has synced exactly the disk with the given root, and its position.
 func (r *Replica) Holds(root page.Hash) bool { return r.Idle() && r.whole && r.tree.Root() == root }
@@ -145,6 +160,7 @@ func (r *Replica) Touch(done func()) { r.enqueue(change{touch: true, done: done}
 func (r *Replica) Close(done func()) {
 	r.session = nil
 	r.closing = func() {
+		r.countSpilled(-r.spilledBytes)
 		r.cfg.Loop.Go(func() {
 			if s := r.Store(); s != nil {
 				_ = s.Close() // all that counts has been synced
@@ -166,6 +182,7 @@ func (r *Replica) lastPosition() store.Position {
 }
 
 func (r *Replica) enqueue(c change) {
+	c.queued = r.cfg.Loop.Now()
 	r.queue = append(r.queue, c)
 	r.work()
 }
@@ -182,7 +199,7 @@ func (r *Replica) flush(done func()) {
 // work starts the next job on the store, if it is free.
 func (r *Replica) work() {
 	switch {
-	case r.busy:
+	case r.busy, r.closing != nil && r.spilling:
 	case r.closing != nil:
 		r.busy = true
 		r.closing()
@@ -196,10 +213,10 @@ func (r *Replica) work() {
 // again and repeats them, which does no harm to those that reached the disk.
 func (r *Replica) commit() {
 	n, size := 0, 0
-	for ; n < len(r.queue) && size < maxCommit; n++ {
+	for ; n < len(r.queue) && (size < maxCommit || n < r.staged); n++ { // a slow disk catches up in one sync
 		size += sizeOf(r.queue[n].blocks)
 	}
-	job := commit{changes: r.queue[r.stored:n:n], size: size, reopen: r.tree == nil || r.err != nil}
+	job := commit{changes: r.queue[r.stored:n:n], size: size, first: r.tree == nil, reopen: r.tree == nil || r.err != nil, staged: r.queue[:r.staged]}
 	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
@@ -239,6 +256,8 @@ func (r *Replica) committed(job *commit) {
 		r.fence = r.stamp.Position.Term
 	}
 	r.queue = r.queue[len(group):]
+	r.unstage(group)
+	r.unspill()
 	for _, c := range group {
 		if c.done != nil && r.closing == nil {
 			c.done()

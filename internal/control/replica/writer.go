@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -21,6 +22,9 @@ type Peer struct {
 
 	// Listed means that the peer's acknowledgements count (D1).
 	Listed bool
+
+	// Slow means that a standby's writes, and its cutover, do not wait for the peer.
+	Slow bool
 
 	// Replaces is the node whose place an unlisted peer will take, if any.
 	Replaces cluster.Node
@@ -50,6 +54,7 @@ type Writer struct {
 	conns    []*peerConn
 	sessions uint64
 	listing  *listing
+	late     *loop.Alarm // for when a write has waited spillAfter
 }
 
 type write struct {
@@ -80,6 +85,7 @@ func (r *Replica) Lead(role Role, acknowledged func(error)) {
 		base = r.stamp.Since // earlier terms may have ended with only their first records, which no peer has
 	}
 	r.writer = &Writer{r: r, role: role, base: base, position: store.Position{Term: role.Term}}
+	r.writer.late = loop.NewAlarm(r.cfg.Loop, r.writer.advance)
 	r.writer.Write(nil, false, acknowledged)
 }
 
@@ -125,13 +131,14 @@ func (w *Writer) Unanswered() iter.Seq2[cluster.Member, clock.Time] {
 	}
 }
 
-// Copying reports whether a peer is answering, but is not yet in step.
+// Copying reports whether a peer is answering, but is not yet in step. A slow one counts only if no other is in step.
 func (w *Writer) Copying() bool {
-	return slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.answering() && !l.inStep() })
+	alone := !slices.ContainsFunc(w.conns, (*peerConn).inStep)
+	return slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.answering() && !l.inStep() && (alone || !l.peer.Slow) })
 }
 
 // Write stores the blocks, which must not be changed afterwards. It calls done once they,
-// and all earlier writes, are synced here and on a listed peer (D1), however long that takes.
+// and all earlier writes, are synced on two listed replicas and held by this one (D1), however long that takes.
 //
 // More says that another write will follow at once, so that replicas can store this one meanwhile and sync
 // them together. If none does, they sync a few milliseconds late.
@@ -184,20 +191,39 @@ func (w *Writer) advance() {
 		w.writes = w.writes[1:]
 		done(nil)
 	}
+	if len(w.writes) == 0 || w.role.Standby || !w.peersSuffice(w.writes[0].position) {
+		return
+	}
+	if wait := spillAfter - w.r.Waiting(); wait > 0 {
+		w.late.In(wait)
+	} else {
+		w.r.spill()
+	}
 }
 
 func (w *Writer) safe(p store.Position) bool {
-	if w.synced.Compare(p) < 0 {
-		return false
+	switch synced := w.synced.Compare(p) >= 0; {
+	case w.role.Standby:
+		return synced && !slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.phase == streaming && !l.peer.Slow && l.synced.Compare(p) < 0 })
+	case synced:
+		return w.peersWith(p) >= 1
 	}
-	if w.role.Standby {
-		return !slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.phase == streaming && l.synced.Compare(p) < 0 })
-	}
-	return slices.ContainsFunc(w.conns, func(l *peerConn) bool {
+	return w.peersSuffice(p) && w.r.held().Compare(p) >= 0
+}
+
+// peersSuffice reports whether a position is durable without this replica.
+func (w *Writer) peersSuffice(p store.Position) bool { return w.peersWith(p) >= 2 }
+
+// peersWith counts the listed peers that have synced a position.
+func (w *Writer) peersWith(p store.Position) (count int) {
+	for _, l := range w.conns {
 		// A peer that is being replaced counts only along with its successor, since the ledger may list either.
 		leaving := w.listing != nil && w.listing.conn.peer.Replaces == l.peer.Member.Node && w.listing.conn.synced.Compare(p) < 0
-		return l.peer.Listed && !leaving && l.synced.Compare(p) >= 0
-	})
+		if l.peer.Listed && !leaving && l.synced.Compare(p) >= 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *Writer) list() {

@@ -24,6 +24,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -52,6 +53,10 @@ type Config struct {
 
 	// LedgerFS is FS with a claim on the last of its space.
 	LedgerFS vfs.FS
+
+	// SpillDir, on SpillFS, is in memory and outlives the daemon. It holds writes that this node's disk is slow to take.
+	SpillFS  vfs.FS
+	SpillDir string
 
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
 	Intact  bool
@@ -98,10 +103,13 @@ type Agent struct {
 	tasks           map[string]*task
 	searches        map[uint64]*search
 	copies, tidying replica.Throttle
+	spills          replica.Spills
 	failureDetector failureDetector
 	nameSync        nameSync
 	orderRunner     *orderRunner
 	reaper          *reaper
+	vitals          *vitals
+	space           ledger.Space            // as last measured
 	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
 
 	announceAlarm *loop.Alarm
@@ -129,6 +137,11 @@ func Open(cfg Config) (*Agent, error) {
 	if err := cfg.FS.MkdirAll(a.desktopsDir()); err != nil {
 		return nil, err
 	}
+	if a.spills.FS = cfg.SpillFS; !cfg.Intact {
+		if err := cfg.SpillFS.RemoveAll(cfg.SpillDir); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
@@ -142,7 +155,10 @@ func Open(cfg Config) (*Agent, error) {
 func LedgerPath(dir string) string { return path.Join(dir, "ledger") }
 
 // Start begins to take part in the site.
-func (a *Agent) Start() { a.member.Start() }
+func (a *Agent) Start() {
+	a.vitals = startVitals(a)
+	a.member.Start()
+}
 
 // Close closes the agent's files, once the loop has stopped. Desktops go on running while their leases last.
 func (a *Agent) Close() error {
@@ -251,6 +267,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.attempted(from, msg)
 	case Heartbeat:
 		a.failureDetector.heard(from.Node, msg)
+	case health.Ping, health.Pong:
+		if local {
+			a.vitals.monitor.Receive(from.Node, msg)
+		}
 	case Read:
 		a.read(from.Node, msg)
 	case Reading:

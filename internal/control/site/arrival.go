@@ -166,7 +166,7 @@ func (d *desktop) syncArrival() {
 func (v *arrival) join(a *ledger.Attempt) party {
 	d := v.d
 	id, source, host := handoff.ID{Desktop: d.name, Epoch: a.Epoch}, a.From.Node, a.Replicas[0]
-	opened := d.replica.Stamp().Opened == a.Epoch
+	opened := d.replica.Stamp().Opened == a.Epoch || v.ran // on its peers' OPEN, ahead of its own (M6)
 	switch {
 	case !v.listed:
 		return handoff.NewUnlisted(v, id, host, opened)

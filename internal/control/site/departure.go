@@ -106,7 +106,7 @@ func (p *Departure) syncDrain() {
 	case !p.frozen || w == nil:
 		p.drained = nil
 		done(nil, ErrStayed)
-	case w.Drained() && d.replica.Idle():
+	case w.Drained() && d.replica.Usable():
 		p.drained = nil
 		done(d.replica.Tree(), nil)
 	}

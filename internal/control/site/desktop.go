@@ -20,6 +20,9 @@ import (
 const (
 	retryProposal = 200 * time.Millisecond
 	retryRemoval  = time.Second
+
+	// spillsSince is the version of the ledger from which no node can go back to a release that ignores spills.
+	spillsSince = 2
 )
 
 // A desktop is this node's part in one desktop.
@@ -112,6 +115,8 @@ func (d *desktop) proposeThen(c ledger.Command, applied func()) {
 // Dir returns the folder of all that this node stores for a desktop. It is removed with the replica.
 func (a *Agent) Dir(name, id string) string { return path.Join(a.desktopsDir(), Folder(name, id)) }
 
+func (a *Agent) spillDir(dir string) string { return path.Join(a.cfg.SpillDir, path.Base(dir)) }
+
 // Folder names a folder for one desktop's data.
 func Folder(name, id string) string { return name + "." + id }
 
@@ -145,6 +150,8 @@ func (d *desktop) openReplica() {
 	d.replica = replica.Open(replica.Config{
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
 		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
+		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)),
+		MaySpill: func() bool { return d.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.record.Spec.ID == d.replicaID && d.record.MayWrite(m, term)
 		},
@@ -178,7 +185,7 @@ func (a *Agent) removeFolder(dir string) error {
 	if err := store.Remove(a.cfg.FS, path.Join(dir, "disk")); err != nil {
 		return err
 	}
-	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(a.desktopsDir()))
+	return cmp.Or(a.cfg.SpillFS.RemoveAll(a.spillDir(dir)), a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(a.desktopsDir()))
 }
 
 // sweep removes the folders that the ledger gave up while this node was away.
@@ -266,7 +273,7 @@ func (d *desktop) peers() []replica.Peer {
 		if node == d.cfg.Self.Node || n.Health == ledger.Lost || n.Health == ledger.Gone && served || n.Health != ledger.Up && rec.KeptBy(d.cfg.Self) && !d.arrived() {
 			continue
 		}
-		p := replica.Peer{Member: d.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Replaces: node}
+		p := replica.Peer{Member: d.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Slow: d.ledger.Ailing(node), Replaces: node}
 		if p.Listed = slices.Contains(listed, p.Member); node == rec.Joining {
 			p.Replaces = rec.Leaving
 		}

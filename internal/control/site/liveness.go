@@ -135,7 +135,7 @@ func (w *failureDetector) judge(node cluster.Node) {
 }
 
 func (w *failureDetector) fitness(node cluster.Node) consensus.Fitness {
-	if w.a.ledger.Removing(node) {
+	if w.a.ledger.Removing(node) || w.a.ledger.Failing(node) && w.a.ledger.Nodes[node].Health == ledger.Up {
 		return consensus.Unfit
 	}
 	switch w.a.ledger.Nodes[node].Health {
@@ -162,6 +162,7 @@ const spaceSteps = 16
 
 // ReportSpace tells the agent how full its file system is. It tells the ledger if that is news.
 func (a *Agent) ReportSpace(space ledger.Space) {
+	a.space = space
 	known := a.ledger.Nodes[a.cfg.Self.Node].Space
 	if change := space.Free - known.Free; a.Current() && !a.reporting && (space.Size != known.Size || space.Short() != known.Short() || max(change, -change) > known.Free/spaceSteps) {
 		a.reporting = true

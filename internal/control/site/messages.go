@@ -5,6 +5,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
@@ -20,7 +21,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{},
 
-	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{},
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
 	58: ListNames{}, 59: NameList{},
@@ -51,7 +52,7 @@ func Lane(msg any) wan.Lane {
 // priority says which of Messages go first at a node that cannot keep up.
 func priority(msg any) loop.Priority {
 	switch msg.(type) {
-	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat, health.Ping, health.Pong:
 		return loop.High
 	case Locate, Claim, Notice, Noticed: // their number goes by that of requests, and each is repeated until answered
 		return loop.Low

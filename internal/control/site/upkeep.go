@@ -64,7 +64,7 @@ func (s *orderRunner) drain() {
 }
 
 func (s *orderRunner) mayLead(node cluster.Node) bool {
-	return s.member.Votes(node) && s.ledger.Nodes[node].Health == ledger.Up && !s.ledger.Draining(node)
+	return s.member.Votes(node) && s.ledger.Nodes[node].Health == ledger.Up && !s.ledger.Draining(node) && !s.ledger.Ailing(node)
 }
 
 func (s *orderRunner) tell() {

@@ -203,6 +203,8 @@ func (w *world) strike(n *node, backups map[*node]*memfs.FS) *fault {
 	return pick(w,
 		n.crash, n.crash, n.crashDaemon, n.crashDaemon, n.pause, n.pauseDaemon, n.fillDisk,
 		func() *fault { return n.loseLane(pick(w, datagram, control, bulk)) },
+		func() *fault { return n.slowDisk(300 * time.Millisecond) },
+		func() *fault { return n.slowDisk(5 * time.Second) },
 		func() *fault { return n.failSyncs(pick(w, 0.3, 1)) },
 		func() *fault { return w.cut(n.String(), "", way) },
 		func() *fault { return w.cut(n.String(), pick(w, w.site(n.site)...).String(), way) },

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -26,15 +27,17 @@ const (
 // A daemon is one run of a node's control plane, and the loop.Loop that it runs on.
 type daemon struct {
 	*node
-	self  cluster.Member
-	agent *site.Agent
-	dead  bool
-	known *cluster.Roster
+	self   cluster.Member
+	agent  *site.Agent
+	dead   bool
+	served bool // it has had a lease
+	known  *cluster.Roster
 
 	stopped  bool
 	timers   []func() // that fell due while it did not run
 	messages []func()
 	jobs     []*func() // given to Go, and not yet begun
+	syncs    int
 
 	calls      int
 	callsSince time.Duration
@@ -54,10 +57,15 @@ func openDaemon(n *node) (*daemon, error) {
 	for _, p := range n.guests {
 		adopted = append(adopted, p)
 	}
+	disk := vfs.AroundSyncs(n.fs, func(sync func() error) error {
+		d.syncs++
+		return sync()
+	})
 	var err error
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
-		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: n.fs, LedgerFS: n.fs, Dir: dataDir,
+		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
+		SpillFS: n.ram, SpillDir: "spills",
 		Intact: n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Admitted: func() { n.witness = true },
@@ -86,8 +94,14 @@ func (d *daemon) Go(work, done func()) {
 	d.jobs = append(d.jobs, job)
 	d.later(first, func() {
 		d.jobs = slices.DeleteFunc(d.jobs, func(j *func()) bool { return j == job })
-		work()
-		d.later(length-first+d.diskDelay, done)
+		before := d.syncs
+		d.served = d.served || d.agent.Current()
+		if work(); d.syncs > before && d.diskDelay > 0 {
+			if length += d.diskDelay; !d.served { // a restart lasts until the ledger has been synced
+				w.after(length-first, d.afflict())
+			}
+		}
+		d.later(length-first, done)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"syscall"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
@@ -38,6 +39,12 @@ func (n *node) failSyncs(share float64) *fault {
 		}
 		return nil
 	})
+}
+
+// slowDisk delays the node's syncs. It afflicts no node, so it excuses no stop and no wait.
+func (n *node) slowDisk(delay time.Duration) *fault {
+	n.diskDelay = delay
+	return n.w.begin(fmt.Sprintf("syncs take %v on %s", delay, n), func() { n.diskDelay = 0 })
 }
 
 // backup returns the disk as a power cut would leave it now.

@@ -22,6 +22,7 @@ type node struct {
 	name cluster.Node
 	site cluster.Site
 	fs   *memfs.FS
+	ram  *memfs.FS // files that die with the machine
 
 	roster *cluster.Roster // that its next daemon reads; nil for the whole world's
 
@@ -36,7 +37,7 @@ type node struct {
 	frozen      bool // with all its processes
 
 	diskFault  memfs.Hook    // may be nil
-	diskDelay  time.Duration // added to every disk job
+	diskDelay  time.Duration // added to every job that syncs
 	rolledBack bool          // to a disk that may hold what it had erased
 	skew       time.Duration // of its date
 	trouble    trouble
@@ -44,7 +45,7 @@ type node struct {
 }
 
 func newNode(w *world, name cluster.Node) *node {
-	n := &node{w: w, name: name, site: name.Site(), fs: memfs.New()}
+	n := &node{w: w, name: name, site: name.Site(), fs: memfs.New(), ram: memfs.New()}
 	n.rate = 1 + maxDrift*pick(w, -1, 1, 2*w.rand.Float64()-1)
 	return n
 }
@@ -81,6 +82,7 @@ func (n *node) powerOff() {
 		p.crash()
 	}
 	n.fs.Crash(n.w.rand)
+	n.ram = memfs.New()
 	n.on, n.witness, n.frozen = false, false, false
 }
 

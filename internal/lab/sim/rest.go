@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -56,7 +57,7 @@ func (w *world) finish() {
 	spoke, last := w.now, packet{}
 	defer w.net.listen(func(p packet) bool {
 		switch p.msg.(type) {
-		case consensus.Raft, site.Heartbeat:
+		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong:
 		default:
 			spoke, last = w.now, p
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -39,7 +40,7 @@ func (w *world) traceMessage(p packet) {
 	}
 	var text string
 	switch msg := p.msg.(type) {
-	case consensus.Raft, site.Heartbeat:
+	case consensus.Raft, site.Heartbeat, health.Ping, health.Pong:
 		return
 	case consensus.Standing, consensus.Reset:
 	case replica.Append:

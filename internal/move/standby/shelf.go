@@ -33,7 +33,8 @@ const closeAfter = 15 * time.Second
 type Config struct {
 	Self  cluster.Node
 	Dir   string
-	Quota int64 // zero means half the file system
+	Quota int64  // zero means half the file system
+	FS    vfs.FS // for the copies; nil means vfs.OS
 	Site  *site.Handle
 	Log   *slog.Logger
 
@@ -88,7 +89,7 @@ func (s *Shelf) slot(name string) *slot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.slots[name] == nil {
-		s.slots[name] = &slot{name: name, dir: s.cfg.Dir, log: s.cfg.Log.With("desktop", name), turn: make(chan struct{}, 1)}
+		s.slots[name] = &slot{name: name, dir: s.cfg.Dir, fs: cmp.Or(s.cfg.FS, vfs.OS), log: s.cfg.Log.With("desktop", name), turn: make(chan struct{}, 1)}
 	}
 	return s.slots[name]
 }

@@ -24,6 +24,7 @@ const scratchFolder = "inbound"
 type slot struct {
 	name string
 	dir  string // the shelf's
+	fs   vfs.FS
 	log  *slog.Logger
 	turn chan struct{}
 
@@ -191,7 +192,7 @@ func (sl *slot) open(spec ledger.Spec) (m *Memory, err error) {
 
 func (sl *slot) load(dir string, pages int) (*Memory, error) {
 	if _, err := os.Stat(dir); err == nil {
-		s, err := store.Open(vfs.OS, dir, pages)
+		s, err := store.Open(sl.fs, dir, pages)
 		if err == nil {
 			_ = os.RemoveAll(filepath.Join(dir, scratchFolder)) // left by a crash
 			return storedMemory(s, sl.log), nil
@@ -208,7 +209,7 @@ func (sl *slot) load(dir string, pages int) (*Memory, error) {
 }
 
 func (sl *slot) empty(dir string, pages int) *Memory {
-	return emptyMemory(pages, func() (*store.Store, error) { return store.Open(vfs.OS, dir, pages) }, sl.log)
+	return emptyMemory(pages, func() (*store.Store, error) { return store.Open(sl.fs, dir, pages) }, sl.log)
 }
 
 // scratch returns an empty copy beside the slot's own, and the function that removes it.

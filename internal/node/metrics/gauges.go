@@ -95,9 +95,13 @@ func readSite(r *reading, state *ledger.State) {
 	r.add("site_pending_moves", "Moves of the site's desktops that have not ended.", moves)
 	r.add("site_oldest_move_seconds", "How long ago the oldest pending move was requested.", oldest.Seconds())
 	r.add("site_moves_paused", "1 while an operator has paused the site's moves.", truth(state.Pause.On))
-	nodes := map[ledger.Health]float64{}
+	nodes, ailing := map[ledger.Health]float64{}, map[ledger.Cause]float64{}
 	for _, n := range state.Nodes {
 		nodes[n.Health]++
+		ailing[n.Ailment.Cause] += truth(n.Health <= ledger.Down)
+	}
+	for cause := range ledger.Causes {
+		r.add("site_ailing_nodes", "The site's nodes that run badly, by the cause.", ailing[cause], "cause", string(cause))
 	}
 	for health, name := range ledger.Healths {
 		r.add("site_nodes", "The site's nodes, by how its ledger judges them.", nodes[health], "health", name)

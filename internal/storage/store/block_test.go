@@ -47,7 +47,7 @@ func FuzzUnpack(f *testing.F) {
 
 func FuzzDecodeHead(f *testing.F) {
 	f.Add(head{stamp: stampOf(1)}.encode(), uint16(0))
-	f.Add(head{entries: []entry{{hash: page.Zero}, {7, page.Hash{1}, extent{offset: 1000, length: 9}}}}.encode(), uint16(9))
+	f.Add(head{entries: []entry{{hash: page.Zero}, {number: 7, hash: page.Hash{1}, extent: extent{offset: 1000, length: 9}}}}.encode(), uint16(9))
 	f.Fuzz(func(t *testing.T, encoded []byte, body uint16) {
 		if h, err := decodeHead(1, record.Record{Head: encoded, Body: 1000, End: 1000 + int64(body)}); err == nil {
 			require.Equal(t, encoded, h.encode())

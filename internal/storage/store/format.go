@@ -58,6 +58,7 @@ type entry struct {
 	number page.Number
 	hash   page.Hash
 	extent
+	staged *Block // in place of an extent
 }
 
 // An extent is where a block's data lies, and how to tell that it is intact.

@@ -13,7 +13,7 @@ import (
 // FuzzOpen writes a sealed segment and a newer one with good checksums, so that their content gets past the log.
 func FuzzOpen(f *testing.F) {
 	raw := blockOf(3, rawContent)
-	one := head{stamp: stampOf(1), entries: []entry{{raw.Number, raw.Hash, extent{offset: uint32(record.Start), length: 9}}, {number: 4, hash: page.Zero}}}
+	one := head{stamp: stampOf(1), entries: []entry{{number: raw.Number, hash: raw.Hash, extent: extent{offset: uint32(record.Start), length: 9}}, {number: 4, hash: page.Zero}}}
 	f.Add(one.encode(), head{stamp: stampOf(2), entries: []entry{{number: 4}}}.encode(), uint32(1), uint32(2))
 	f.Fuzz(func(t *testing.T, summary, newest []byte, last, next uint32) {
 		fs := memfs.New()

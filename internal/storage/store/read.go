@@ -38,7 +38,7 @@ func (s *Store) Get(numbers []page.Number) ([]Block, error) {
 	}
 	s.files.RLock()
 	defer s.files.RUnlock()
-	return s.blocks(s.lookUp(len(numbers), func(i int) page.Number { return numbers[i] }))
+	return s.blocks(s.lookUpWith(s.shown, len(numbers), func(i int) page.Number { return numbers[i] }))
 }
 
 // Changes returns the first pages, up to limit, whose hashes differ from those in the tree. They are
@@ -49,8 +49,8 @@ func (s *Store) Changes(since *hashtree.Tree, limit int) ([]Block, error) {
 	since.Root() // hashed now, and not while Append waits
 	var entries []entry
 	s.mu.Lock()
-	for n := range hashtree.Diff(since, s.index.tree) {
-		if entries = append(entries, s.index.get(n)); len(entries) == limit {
+	for n := range hashtree.Diff(since, s.shownTree()) {
+		if entries = append(entries, s.shown(n)); len(entries) == limit {
 			break
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Store) Read(first page.Number, dst []byte) ([]page.Hash, error) {
 	}
 	s.files.RLock()
 	defer s.files.RUnlock()
-	entries := s.lookUp(len(hashes), func(i int) page.Number { return first + page.Number(i) })
+	entries := s.lookUpWith(s.shown, len(hashes), func(i int) page.Number { return first + page.Number(i) })
 	for i, r := range runs(entries) {
 		if err := s.unpack(r, dst[i*page.Size:][:len(r.entries)*page.Size]); err != nil {
 			return nil, err
@@ -97,12 +97,17 @@ func (s *Store) Read(first page.Number, dst []byte) ([]page.Hash, error) {
 	return hashes, nil
 }
 
+// lookUp returns the entries that have been appended for some pages.
 func (s *Store) lookUp(count int, number func(i int) page.Number) []entry {
+	return s.lookUpWith(s.index.get, count, number)
+}
+
+func (s *Store) lookUpWith(get func(page.Number) entry, count int, number func(i int) page.Number) []entry {
 	entries := make([]entry, count)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for i := range entries {
-		entries[i] = s.index.get(number(i))
+		entries[i] = get(number(i))
 	}
 	return entries
 }
@@ -165,6 +170,9 @@ func (s *Store) readSpan(r run, span []byte) error {
 
 // block checks data against the entry.
 func (e entry) block(data []byte) (Block, error) {
+	if e.staged != nil {
+		return *e.staged, nil
+	}
 	if record.Checksum(data) != e.checksum {
 		return Block{}, &RotError{Number: e.number, Hash: e.hash}
 	}

@@ -47,6 +47,7 @@ type Store struct {
 	segments []*segment   // oldest first; empty once closed
 	index    index
 	stamp    Stamp
+	staged   map[page.Number]stagedBlock
 }
 
 // Append stores the blocks, later ones over earlier, along with the stamp. They
@@ -59,7 +60,7 @@ func (s *Store) Append(blocks []Block, stamp Stamp) error {
 		if err := errors.Join(s.checkRange(b.Number, 1), b.Check()); err != nil {
 			return err
 		}
-		entries[i] = entry{b.Number, b.Hash, extent{length: uint16(len(b.Data)), checksum: record.Checksum(b.Data)}}
+		entries[i] = entry{number: b.Number, hash: b.Hash, extent: extent{length: uint16(len(b.Data)), checksum: record.Checksum(b.Data)}}
 		data[i] = b.Data
 	}
 	s.writing.Lock()
@@ -143,7 +144,7 @@ func (s *Store) Tree() *hashtree.Tree {
 func (s *Store) Hash(n page.Number) page.Hash {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.index.tree.Get(n)
+	return s.shown(n).hash
 }
 
 // Len returns the number of pages that are not Absent.

@@ -1,0 +1,173 @@
+// Package health lets a node notice that it is running badly: its disk is slow or full, its port
+// loses or delays packets, or its daemon waits for a processor.
+//
+// Each node measures itself, and compares that with a few partners in its site. Only a node that is
+// far worse than they are is at fault, so trouble that the whole site shares changes nobody's standing.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	// Partners is the most nodes that one is compared with.
+	Partners = 3
+
+	tick = 250 * time.Millisecond
+
+	// A disk that nothing casts doubt on is probed this often.
+	probeEvery = 2 * time.Second
+
+	// A disk that has been slow is probed with several syncs in a row, since one that allows few operations a second is quick when idle.
+	burst = 4
+
+	lateTicks = 20 // of which the lateness is kept
+)
+
+// Ping asks a partner for a Pong.
+type Ping struct {
+	Sent  clock.Time
+	Probe bool `cbor:",omitempty"` // the sender's disk is slow, so it needs a fresh reading of the partner's
+}
+
+// Pong answers it.
+type Pong struct {
+	Sent   clock.Time
+	Vitals Vitals
+}
+
+// Config says what a Monitor works with. Its functions are called on the loop, except for Sync.
+type Config struct {
+	Loop loop.Loop
+	Send func(to cluster.Node, msg any)
+
+	// Partners returns up to Partners other nodes of the site that are well.
+	Partners func() []cluster.Node
+
+	// Sync writes a little to the node's disk, and syncs it.
+	Sync func()
+
+	// Waiting returns the longest that any write has now waited for the disk.
+	Waiting func() time.Duration
+
+	Space func() ledger.Space
+
+	// Report is called at each tick with what ails the node, which is zero if nothing does.
+	Report func(ledger.Ailment)
+}
+
+// A Monitor watches one node. Its methods are called on its loop.
+type Monitor struct {
+	cfg    Config
+	due    clock.Time      // the next tick
+	late   []time.Duration // of the last ticks
+	paths  map[cluster.Node]*path
+	vitals Vitals
+	judge  judge
+
+	probed   clock.Time    // when the last sync of a probe began
+	probing  bool          // it has not ended
+	lastSync time.Duration // the longest of the last probe's
+	asked    bool          // by a partner, for a probe
+}
+
+// Start starts a monitor, which runs for as long as its loop does.
+func Start(cfg Config) *Monitor {
+	m := &Monitor{cfg: cfg, late: make([]time.Duration, lateTicks), paths: map[cluster.Node]*path{}}
+	m.wait()
+	return m
+}
+
+func (m *Monitor) wait() {
+	m.due = m.cfg.Loop.Now().Add(tick)
+	m.cfg.Loop.After(tick, m.tick)
+}
+
+// Receive takes a Ping or a Pong.
+func (m *Monitor) Receive(from cluster.Node, msg any) {
+	switch msg := msg.(type) {
+	case Ping:
+		m.asked = m.asked || msg.Probe
+		m.cfg.Send(from, Pong{msg.Sent, m.vitals})
+	case Pong:
+		if p := m.paths[from]; p != nil {
+			p.answered(m.cfg.Loop.Now(), msg)
+		}
+	}
+}
+
+func (m *Monitor) tick() {
+	now := m.cfg.Loop.Now()
+	m.late = append(m.late[1:], now.Sub(m.due))
+	m.wait()
+
+	partners, paths := m.cfg.Partners(), map[cluster.Node]*path{}
+	var theirs []Vitals
+	for _, node := range partners {
+		if paths[node] = m.paths[node]; paths[node] == nil {
+			paths[node] = new(path)
+		}
+		if p := paths[node]; p.current(now) {
+			theirs = append(theirs, p.vitals)
+		}
+	}
+	m.paths = paths
+	m.measure(now)
+	m.cfg.Report(m.judge.weigh(now, m.vitals, theirs))
+
+	slow := m.vitals.Sync > slowSync || m.judge.ailment.Cause == ledger.SlowDisk
+	for _, node := range partners {
+		m.paths[node].sent(now)
+		m.cfg.Send(node, Ping{now, slow})
+	}
+	switch {
+	case m.probing:
+	case slow:
+		m.probe(burst, 0)
+	case m.asked || now.Sub(m.probed) >= probeEvery || m.cfg.Waiting() > slowSync:
+		m.probe(1, 0)
+	}
+}
+
+// measure takes the best of the paths for the port's reading. A bad port spoils all of its own node's, and only one of any other's.
+func (m *Monitor) measure(now clock.Time) {
+	m.vitals = Vitals{Sync: m.lastSync, Late: quantile(m.late, 0.7), Space: m.cfg.Space()}
+	if m.probing {
+		m.vitals.Sync = max(m.lastSync, now.Sub(m.probed))
+	}
+	var losses []float64
+	var trips []time.Duration
+	for _, p := range m.paths {
+		if p.current(now) {
+			losses, trips = append(losses, p.loss(now)), append(trips, p.roundTrip())
+		}
+	}
+	if len(losses) > 0 {
+		m.vitals.Loss, m.vitals.RoundTrip = slices.Min(losses), slices.Min(trips)
+	}
+}
+
+func (m *Monitor) probe(syncs int, longest time.Duration) {
+	m.probing, m.asked, m.probed = true, false, m.cfg.Loop.Now()
+	m.cfg.Loop.Go(m.cfg.Sync, func() {
+		if longest = max(longest, m.cfg.Loop.Now().Sub(m.probed)); syncs > 1 && longest <= slowSync {
+			m.probe(syncs-1, longest)
+		} else {
+			m.probing, m.lastSync = false, longest
+		}
+	})
+}
+
+// quantile returns the value that the given share of some are below, or zero for none.
+func quantile[T time.Duration | float64](values []T, share float64) T {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[int(share*float64(len(values)))]
+}

@@ -1,0 +1,77 @@
+package health
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+const (
+	keptPings = 40
+	lostAfter = time.Second
+
+	// A partner's word counts for this long.
+	currentFor = 2 * time.Second
+
+	// Loss counts only if it comes in so many separate runs. One run is an outage, and is over once anything is heard.
+	leastRuns = 3
+
+	// A round trip is the median of this many.
+	timedPings = 12
+)
+
+// A path is what pings have shown of the way to one partner, and of that partner.
+type path struct {
+	pings  []ping // oldest first
+	vitals Vitals
+	heard  clock.Time
+}
+
+type ping struct {
+	sent     clock.Time
+	answered bool
+	took     time.Duration
+}
+
+func (p *path) sent(now clock.Time) {
+	p.pings = append(p.pings[max(len(p.pings)+1-keptPings, 0):], ping{sent: now})
+}
+
+func (p *path) answered(now clock.Time, pong Pong) {
+	for i := range p.pings {
+		if ping := &p.pings[i]; ping.sent == pong.Sent && !ping.answered {
+			ping.answered, ping.took = true, now.Sub(ping.sent)
+			p.vitals, p.heard = pong.Vitals, now
+		}
+	}
+}
+
+func (p *path) current(now clock.Time) bool { return p.heard != 0 && now.Sub(p.heard) < currentFor }
+
+func (p *path) loss(now clock.Time) float64 {
+	var lost, runs int
+	for i, ping := range p.pings {
+		if !ping.answered && now.Sub(ping.sent) >= lostAfter {
+			if lost++; i == 0 || p.pings[i-1].answered {
+				runs++
+			}
+		}
+	}
+	if runs < leastRuns {
+		return 0
+	}
+	return float64(lost) / float64(len(p.pings))
+}
+
+func (p *path) roundTrip() time.Duration {
+	var trips []time.Duration
+	for _, ping := range p.pings {
+		if ping.answered {
+			trips = append(trips, ping.took)
+		}
+	}
+	if len(trips) < timedPings {
+		return 0
+	}
+	return quantile(trips[len(trips)-timedPings:], 0.5)
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// AilmentsSince is the version from which nodes report ailments.
+const AilmentsSince = 2
+
+// A Cause is what makes a node that is up run badly.
+type Cause string
+
+// The causes.
+const (
+	SlowDisk Cause = "slow-disk"
+	FullDisk Cause = "full-disk"
+	Lossy    Cause = "lossy-port"
+	Delayed  Cause = "slow-port"
+	Starved  Cause = "starved"
+)
+
+// Causes says what each cause means for a node.
+var Causes = map[Cause]string{
+	SlowDisk: "has a slow disk", FullDisk: "has a nearly full disk", Lossy: "loses packets", Delayed: "has a slow port", Starved: "is short of processor time",
+}
+
+// An Ailment is a node's word on what is wrong with it. The zero Ailment is none.
+type Ailment struct {
+	Cause   Cause
+	Reading string // that showed it, in words
+
+	// Shared means that other nodes are no better, so that nothing is gained by avoiding this one.
+	Shared bool `cbor:",omitempty"`
+
+	// Lasting means that it is worth the work of moving things off the node.
+	Lasting bool `cbor:",omitempty"`
+}
+
+// OfDisk reports whether the node's port and processor are sound, so that it can hand over what it has.
+func (a Ailment) OfDisk() bool { return a.Cause == SlowDisk || a.Cause == FullDisk }
+
+// Ailing reports whether a node runs so much worse than the others that it is the last to be given anything.
+func (s *State) Ailing(node cluster.Node) bool {
+	a := s.Nodes[node].Ailment
+	return a.Cause != "" && !a.Shared
+}
+
+// Failing reports whether a node is ailing for long, and is the only one that is. Others then take its place where they can.
+func (s *State) Failing(node cluster.Node) bool {
+	if !s.Nodes[node].Ailment.Lasting {
+		return false
+	}
+	for other := range s.Nodes {
+		if other != node && s.Nodes[other].Health == Up && s.Ailing(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// wellFirst puts the nodes that are ailing last, and otherwise keeps their order.
+func (s *State) wellFirst(nodes []cluster.Node) []cluster.Node {
+	well := slices.DeleteFunc(slices.Clone(nodes), s.Ailing)
+	return append(well, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !s.Ailing(n) })...)
+}
+
+// SetAilment is a node's word about itself.
+type SetAilment struct{ Ailment }
+
+func (SetAilment) needs() int { return AilmentsSince }
+
+func (c SetAilment) apply(t *txn) error {
+	node := t.by.Node
+	n := t.Nodes[node]
+	was := n.Ailment
+	n.Ailment = c.Ailment
+	t.Nodes[node] = n
+	if c.Cause == "" {
+		t.note(Event{Action: "node.recovered", Subject: string(node)})
+	} else if c.Cause != was.Cause || c.Shared != was.Shared {
+		t.note(Event{Action: "node.ailing", Subject: string(node), Detail: string(c.Cause) + ": " + c.Reading})
+	}
+	t.relieve(node)
+	t.touch(node, func(d *Desktop) {
+		// A move that is under way goes on at another keeper. Any other standby waits until it is next used.
+		if d.Presence == Away && d.Attempt == nil && d.Host.Node == node && t.Ailing(node) && d.WorthAt(t.now) == Coming {
+			_, _ = t.rekeep(d, "", d.memory(), t.storing(d.Spec, 0)) // it stays if it can go nowhere
+		}
+	})
+	return nil
+}
+
+// relieve drains a node whose disk is failing, and ends that drain once it is not. A site drains
+// one node at most by itself, and none while it has any other drain or too few nodes up to lose one.
+func (t *txn) relieve(node cluster.Node) {
+	ailment := t.Nodes[node].Ailment
+	switch drain := t.Drains[node]; {
+	case drain.Unasked && !ailment.Lasting:
+		_ = EndDrain{node}.apply(t)
+	case ailment.OfDisk() && t.Failing(node) && len(t.Drains) == 0 && t.mayFail():
+		_ = StartDrain{Node: node, By: "site " + string(t.Site)}.apply(t)
+		drain = t.Drains[node]
+		drain.Unasked = true
+		t.Drains[node] = drain
+	}
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A write that both peers have synced need not wait for a slow disk at the host (D1). But the host must go on
+// showing it, also under its next daemon (X2). So it is staged in the store, for readers, and spilled to a file
+// in memory that lasts as long as the incarnation. Both end when the host's own sync does.
+
+const (
+	// spillAfter is how long a write waits for this node's disk first. A healthy one seldom takes as long.
+	spillAfter = 20 * time.Millisecond
+
+	// Beyond these bytes, for one replica and for a node, writes wait for the disk.
+	maxSpilled     = 32 << 20
+	maxNodeSpilled = 256 << 20
+
+	spillFormat = 1 // the first byte of a file
+)
+
+// Spills is where a node's replicas spill. It must be empty at the start of an incarnation.
+type Spills struct {
+	FS    vfs.FS // whose syncs cost nothing
+	bytes int
+}
+
+// A spill is the content of one file: the writes that follow a position.
+type spill struct {
+	After  store.Position
+	Writes []spilledWrite
+}
+
+type spilledWrite struct {
+	Position store.Position
+	Opening  bool `cbor:",omitempty"`
+	Blocks   []store.Block
+}
+
+// A spillFile is named by its last write, so that names sort as the writes do.
+type spillFile struct {
+	last store.Position
+	size int
+}
+
+func (f spillFile) path(dir string) string {
+	return path.Join(dir, fmt.Sprintf("%016x-%016x-%016x", uint64(f.last.Term.Epoch), f.last.Term.Index, f.last.Seq))
+}
+
+// spiller is the part of a replica that runs ahead of its disk.
+type spiller struct {
+	staged int            // how many of the queue's changes
+	shown  *hashtree.Tree // with those; nil until it is asked for
+
+	files        []spillFile // oldest first
+	spilledBytes int
+	spilling     bool // a worker has the files
+}
+
+// held returns the last position that the next daemon would find.
+func (r *Replica) held() store.Position {
+	if n := len(r.files); n > 0 && r.files[n-1].last.Compare(r.stamp.Position) > 0 {
+		return r.files[n-1].last
+	}
+	return r.stamp.Position
+}
+
+// Tree returns the hashes of what is durable or staged, which includes every acknowledged write.
+// It may be read from any goroutine, and must not be Set.
+func (r *Replica) Tree() *hashtree.Tree {
+	if r.staged == 0 {
+		return r.tree
+	}
+	if r.shown == nil {
+		tree := r.tree.Clone()
+		for _, c := range r.queue[:r.staged] {
+			for _, b := range c.written() {
+				tree.Set(b.Number, b.Hash)
+			}
+		}
+		r.shown = tree.Clone()
+	}
+	return r.shown
+}
+
+// written returns the blocks by which the change alters the disk's content.
+func (c change) written() []store.Block {
+	if c.mend {
+		return nil
+	}
+	return c.blocks
+}
+
+// show calls done once Tree and the store show all that is queued.
+func (r *Replica) show(done func()) {
+	if r.err != nil { // the store is being replaced
+		r.flush(done)
+		return
+	}
+	r.stage()
+	done()
+}
+
+func (r *Replica) stage() {
+	for _, c := range r.queue[r.staged:] {
+		r.Store().Stage(c.written())
+		r.staged, r.shown = r.staged+1, nil
+	}
+}
+
+// unstage follows the sync of the first changes of the queue.
+func (r *Replica) unstage(synced []change) {
+	for _, c := range synced[:min(len(synced), r.staged)] {
+		r.Store().Unstage(c.written())
+		r.staged--
+	}
+	r.shown = nil
+}
+
+// spill raises held to the end of the queue, if it can.
+func (r *Replica) spill() {
+	if r.spilling || r.err != nil || r.spilledBytes >= maxSpilled || r.cfg.Spills.bytes >= maxNodeSpilled || !r.cfg.MaySpill() {
+		return
+	}
+	s, file := spill{After: r.held()}, spillFile{}
+	for _, c := range r.queue {
+		switch {
+		case c.position == nil && len(c.written()) > 0:
+			return // part of a copy from an earlier writer, which has no position to be replayed by
+		case c.position != nil && c.position.Compare(s.After) > 0:
+			s.Writes = append(s.Writes, spilledWrite{*c.position, c.opening, c.blocks})
+			file = spillFile{*c.position, file.size + sizeOf(c.blocks)}
+		}
+	}
+	if len(s.Writes) == 0 {
+		return
+	}
+	r.stage()
+	r.spilling = true
+	var err error
+	r.cfg.Loop.Go(func() {
+		if err = r.cfg.Spills.FS.MkdirAll(r.cfg.SpillDir); err == nil {
+			err = vfs.WriteFile(r.cfg.Spills.FS, file.path(r.cfg.SpillDir), wire.Append([]byte{spillFormat}, s))
+		}
+	}, func() {
+		if err != nil {
+			r.cfg.Log.Error("cannot spill writes, so they wait for the disk", "error", err)
+			r.cfg.Loop.After(retryDisk, r.endSpilling)
+			return
+		}
+		r.files = append(r.files, file)
+		r.countSpilled(file.size)
+		r.endSpilling()
+	})
+}
+
+// unspill removes the files whose writes are durable. One that stays does no harm, since it is never replayed.
+func (r *Replica) unspill() {
+	n := slices.IndexFunc(r.files, func(f spillFile) bool { return f.last.Compare(r.stamp.Position) > 0 })
+	if n < 0 {
+		n = len(r.files)
+	}
+	if r.spilling || r.closing != nil || n == 0 {
+		return
+	}
+	synced := r.files[:n]
+	r.files, r.spilling = r.files[n:], true
+	for _, f := range synced {
+		r.countSpilled(-f.size)
+	}
+	r.cfg.Loop.Go(func() {
+		for _, f := range synced {
+			_ = r.cfg.Spills.FS.Remove(f.path(r.cfg.SpillDir))
+		}
+	}, r.endSpilling)
+}
+
+func (r *Replica) countSpilled(bytes int) {
+	r.spilledBytes += bytes
+	r.cfg.Spills.bytes += bytes
+}
+
+func (r *Replica) endSpilling() {
+	r.spilling = false
+	r.unspill()
+	if r.writer != nil {
+		r.writer.advance()
+	}
+	r.work()
+}
+
+// readSpills returns the writes that an earlier daemon spilled, and that a store at the given position lacks. It blocks.
+func readSpills(files vfs.FS, dir string, at store.Position) (changes []change, _ error) {
+	names, err := files.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != "" }) { // left by vfs.WriteFile
+		data, err := vfs.ReadFile(files, path.Join(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		var s spill
+		if len(data) == 0 || data[0] != spillFormat || wire.Decode(data[1:], &s) != nil || s.After.Compare(at) > 0 {
+			return nil, fmt.Errorf("%w: the writes in %s cannot be read, or do not follow on from the store's", store.ErrDamaged, path.Join(dir, name))
+		}
+		for _, w := range s.Writes {
+			if w.Position.Compare(at) > 0 {
+				at, changes = w.Position, append(changes, change{blocks: w.Blocks, position: &w.Position, opening: w.Opening})
+			}
+		}
+	}
+	return changes, nil
+}

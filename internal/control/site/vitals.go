@@ -1,0 +1,98 @@
+package site
+
+import (
+	"cmp"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/health"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// vitals connects the node's health monitor to its ledger.
+type vitals struct {
+	*Agent
+	monitor   *health.Monitor
+	proposing bool
+}
+
+func startVitals(a *Agent) *vitals {
+	v := &vitals{Agent: a}
+	v.monitor = health.Start(health.Config{
+		Loop: cmp.Or(a.cfg.LeaseLoop, a.cfg.Loop), Send: a.Send, Partners: v.partners, Sync: v.sync, Waiting: v.waiting, Report: v.report,
+		Space: func() ledger.Space { return a.space },
+	})
+	return v
+}
+
+// partners returns the next nodes in the site's order that are well.
+func (v *vitals) partners() []cluster.Node {
+	if v.ledger.Version < ledger.AilmentsSince {
+		return nil
+	}
+	nodes := v.cfg.Roster.Nodes(v.site())
+	i := slices.Index(nodes, v.cfg.Self.Node)
+	nodes = slices.DeleteFunc(slices.Concat(nodes[i+1:], nodes[:max(i, 0)]), func(n cluster.Node) bool {
+		return v.ledger.Nodes[n].Health != ledger.Up || v.ledger.Ailing(n)
+	})
+	return nodes[:min(len(nodes), health.Partners)]
+}
+
+// sync blocks. A disk that fails is reported by those who need it.
+func (v *vitals) sync() {
+	name := path.Join(v.cfg.Dir, "probe")
+	f, err := v.cfg.FS.Open(name)
+	if err != nil {
+		if f, err = v.cfg.FS.Create(name); err != nil {
+			return
+		}
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(make([]byte, page.Size), 0); err == nil {
+		_ = f.Sync()
+	}
+}
+
+func (v *vitals) waiting() (longest time.Duration) {
+	for _, d := range v.desktops {
+		if d.replica != nil {
+			longest = max(longest, d.replica.Waiting())
+		}
+	}
+	return longest
+}
+
+func (v *vitals) report(ailment ledger.Ailment) {
+	if v.joined == 0 || v.ledger.Version < ledger.AilmentsSince {
+		return
+	}
+	self := v.cfg.Self.Node
+	if !v.proposing && ailment != v.ledger.Nodes[self].Ailment {
+		if ailment.Cause == "" {
+			v.cfg.Log.Info("this node has recovered")
+		} else {
+			v.cfg.Log.Warn("this node is ailing", "cause", ailment.Cause, "reading", ailment.Reading, "shared", ailment.Shared, "lasting", ailment.Lasting)
+		}
+		v.proposing = true
+		v.Propose(ledger.SetAilment{Ailment: ailment}, func(error) { v.proposing = false })
+	}
+	// Every lease and every entry waits for the leader's port and processor. None waits for its disk.
+	if v.ledger.Ailing(self) && !ailment.OfDisk() {
+		nodes := v.cfg.Roster.Nodes(v.site())
+		if i := slices.IndexFunc(nodes, v.orderRunner.mayLead); i >= 0 {
+			v.member.HandOver(nodes[i])
+		}
+	}
+}
+
+// SlowDisk reports whether this node's disk is far slower than its site's others.
+func (h *Handle) SlowDisk() (slow bool) {
+	h.Do(func() {
+		self := h.Agent.cfg.Self.Node
+		slow = h.Agent.ledger.Ailing(self) && h.Agent.ledger.Nodes[self].Ailment.Cause == ledger.SlowDisk
+	})
+	return slow
+}
