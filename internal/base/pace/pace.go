@@ -23,8 +23,6 @@ const (
 	// Waits that end within cutEvery of each other mostly had one cause, and count as one.
 	cutEvery = 200 * time.Millisecond
 
-	doublesIn = time.Second
-
 	// longestRest is well within the time for which a sender waits to hear from its receiver.
 	longestRest = 3 * time.Second
 
@@ -44,10 +42,11 @@ var (
 	Wakeups = &Signal{pacer: &process, tolerance: 15 * time.Millisecond}
 
 	// Starvation is told the same waits as Wakeups. It goes by those that bulk work's giving way has not prevented.
-	Starvation = &Signal{pacer: &screens, tolerance: 40 * time.Millisecond}
+	Starvation = &Signal{pacer: &screens, tolerance: 20 * time.Millisecond}
 )
 
-var process, screens pacer
+// Screens recover slowly. They would take all that bulk work has given up, and leave nothing for the moves that their users wait for.
+var process, screens = pacer{doublesIn: time.Second}, pacer{doublesIn: 4 * time.Second}
 
 // ScreensShare is the share of what desktops send to their users. That gives way only to Starvation, and is infinite until then.
 func ScreensShare() float64 {
@@ -81,6 +80,8 @@ func (p Piece) End() {
 func RestAfter(took time.Duration) time.Duration { return process.restAfter(took) }
 
 type pacer struct {
+	doublesIn time.Duration
+
 	mu      sync.Mutex
 	workers int       // pieces that have not ended, resting or not
 	share   float64   // as of cut
@@ -106,13 +107,13 @@ func (p *pacer) rest(took time.Duration, uncounted int) time.Duration {
 }
 
 // restAfter is for a rest that is not looked at again, and so must end before the share has changed much.
-func (p *pacer) restAfter(took time.Duration) time.Duration { return min(p.rest(took, 1), doublesIn) }
+func (p *pacer) restAfter(took time.Duration) time.Duration { return min(p.rest(took, 1), p.doublesIn) }
 
 func (p *pacer) shareNow() float64 {
 	if p.cut.IsZero() {
 		return math.Inf(1)
 	}
-	return p.share * math.Exp2(float64(time.Since(p.cut))/float64(doublesIn))
+	return p.share * math.Exp2(float64(time.Since(p.cut))/float64(p.doublesIn))
 }
 
 // slowDown halves the share that is in use, which may be less than is allowed.

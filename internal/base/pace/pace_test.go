@@ -14,6 +14,8 @@ const (
 	tolerance = 50 * time.Millisecond
 )
 
+func newPacer() *pacer { return &pacer{doublesIn: time.Second} }
+
 // busy runs workers for a while, as waits are reported, and returns how many of them were working on average.
 func busy(s *Signal, workers int, length time.Duration, wait func() time.Duration) float64 {
 	var all sync.WaitGroup
@@ -55,7 +57,7 @@ func spiky() func() time.Duration {
 
 func TestWorkYieldsToWaitsAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Signal{pacer: new(pacer), tolerance: tolerance}
+		s := &Signal{pacer: newPacer(), tolerance: tolerance}
 		require.InDelta(t, 8, busy(s, 8, 5*time.Second, always(tolerance/2)), 0.01, "calm")
 		busy(s, 8, 2*time.Second, spiky())
 		require.InDelta(t, leastShare, busy(s, 8, 20*time.Second, spiky()), leastShare/4, "it yields, and does not starve")
@@ -67,7 +69,7 @@ func TestWorkYieldsToWaitsAndRecovers(t *testing.T) {
 
 func TestADiskThatIsAlwaysSlowHoldsNothingBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Signal{pacer: new(pacer), tolerance: tolerance}
+		s := &Signal{pacer: newPacer(), tolerance: tolerance}
 		busy(s, 4, 3*usualOver, always(6*tolerance))
 		require.InDelta(t, 4, busy(s, 4, 5*time.Second, always(6*tolerance)), 0.01)
 	})
@@ -75,7 +77,7 @@ func TestADiskThatIsAlwaysSlowHoldsNothingBack(t *testing.T) {
 
 func TestASmallPieceRestsLittleBesideLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := new(pacer)
+		p := newPacer()
 		large := p.begin()
 		p.slowDown()
 		time.Sleep(100 * piece)
@@ -91,7 +93,7 @@ func TestASmallPieceRestsLittleBesideLargeOnes(t *testing.T) {
 func TestAGateSpacesStartsOnlyWhileDesktopsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 10
-		g := &Gate{new(pacer), piece, make(chan struct{}, 1)}
+		g := &Gate{newPacer(), piece, make(chan struct{}, 1)}
 		pass := func() time.Duration {
 			var all sync.WaitGroup
 			began := time.Now()
