@@ -37,9 +37,10 @@ type Lost struct{}
 // Lane returns how one of Messages travels. Within a site, Relayed is Datagram.
 //
 // A census shares Raft's lane, so that a node which can follow the ledger can also be admitted to it.
+// So does a heartbeat: among datagrams it could wait behind users' screens, and a node that holds its lease be taken for dead.
 func Lane(msg any) wan.Lane {
 	switch msg.(type) {
-	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
 		return wan.Control
 	case replica.Message:
 		return wan.Bulk

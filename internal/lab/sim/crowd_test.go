@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,16 @@ func TestRepeatedMessagesCostOneCommand(t *testing.T) {
 		for _, p := range appends.packets {
 			require.Less(s, len(p.msg.(consensus.Raft).Data), 2000, "an entry holds the same command many times")
 		}
+	})
+}
+
+// Datagrams share their queues with users' screens.
+func TestAHostWhoseDatagramsAreLostKeepsItsDesktops(t *testing.T) {
+	play(t, func(s stage) {
+		host := s.site("a")[(slices.Index(s.site("a"), s.leader("a"))+1)%3]
+		s.tour(host.String())
+		host.loseLane(datagram)
+		s.keepsWriting(3 * s.failoverAfter)
+		s.neverRebooted()
 	})
 }

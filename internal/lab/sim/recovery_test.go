@@ -42,6 +42,7 @@ func TestSuccessorWaitsOutTheLease(t *testing.T) {
 		host := s.site("a")[(slices.Index(s.site("a"), s.leader("a"))+1)%3]
 		s.tour(host.String())
 		host.loseLane(datagram)
+		lose[site.Heartbeat](s, from(host.name))
 		s.until("the revocation", 2*s.failoverAfter, func() bool { return s.d.record.Recovering() })
 		host.pauseDaemon()
 		require.NotNil(s, s.d.running())
