@@ -1,6 +1,6 @@
 //go:build external
 
-// Package spec checks cutover.pml with spin and gcc.
+// Package spec checks the models with spin and gcc.
 package spec
 
 import (
@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+const cutover = "cutover.pml"
 
 func TestClaimsHold(t *testing.T) {
 	for name, flags := range map[string]string{
@@ -30,22 +32,26 @@ func TestClaimsHold(t *testing.T) {
 		"no endless run":                  "CYCLES FAULTS=1",
 		"no endless run inside a site":    "CYCLES FAULTS=1 INSIDE=1",
 	} {
-		t.Run(name, func(t *testing.T) {
-			report := search(t, flags, "-O2")
-			require.Contains(t, report, "errors: 0")
-			require.NotRegexp(t, "too small|not completed", report)
-		})
+		t.Run(name, func(t *testing.T) { holds(t, cutover, flags) })
 	}
 }
 
-// A counterexample is a search that must break one of the claims C1 to C5.
+func holds(t *testing.T, model, flags string) {
+	report := search(t, model, flags, "-O2")
+	require.Contains(t, report, "errors: 0")
+	require.NotRegexp(t, "too small|not completed", report)
+}
+
+// A counterexample is a search that must break one of the claims.
 type counterexample struct {
 	name, flags string
 	claims      string // the digits of those that it may break first
 }
 
-func (c counterexample) check(t *testing.T) {
-	require.Regexp(t, `assertion violated \([`+c.claims+`]&&`, search(t, c.flags, "-O0"))
+func (c counterexample) in(model string) func(*testing.T) {
+	return func(t *testing.T) {
+		require.Regexp(t, `assertion violated \([`+c.claims+`]&&`, search(t, model, c.flags, "-O0"))
+	}
 }
 
 // stale is what a second owner breaks: it runs beside the first, in an older epoch, or from an older state.
@@ -89,7 +95,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a host that has resumed says NO until its own OPEN is synced", "FAULTS=2 LOSSES=2 BEYOND=1", "1"},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
-		t.Run(fmt.Sprint(i+1, " ", c.name), c.check)
+		t.Run(fmt.Sprint(i+1, " ", c.name), c.in(cutover))
 	}
 }
 
@@ -99,7 +105,7 @@ func TestEachAssumptionIsNeeded(t *testing.T) {
 		{"a running host is declared lost and a disk is lost too", "HASTY=1 LOSSES=2 FAULTS=2 BEYOND=1 ONWARD=0", "1"},
 		{"a running site is declared lost", "HASTY=1 SITE_LOSS=1 FAULTS=0 BEYOND=1 ONWARD=0", "1"},
 	} {
-		t.Run(c.name, c.check)
+		t.Run(c.name, c.in(cutover))
 	}
 }
 
@@ -107,7 +113,7 @@ func TestEachAssumptionIsNeeded(t *testing.T) {
 var searches = make(chan struct{}, 6)
 
 // search makes the test parallel, explores every state that the flags allow, and returns pan's report.
-func search(t *testing.T, flags, optimise string) string {
+func search(t *testing.T, model, flags, optimise string) string {
 	t.Parallel()
 	searches <- struct{}{}
 	defer func() { <-searches }()
@@ -120,9 +126,9 @@ func search(t *testing.T, flags, optimise string) string {
 		require.NoError(t, err, "%s: %s", cmd, out)
 		return string(out)
 	}
-	model, err := os.ReadFile("cutover.pml")
+	text, err := os.ReadFile(model)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "cutover.pml"), model, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, model), text, 0o600))
 
 	var defines []string
 	for flag := range strings.FieldsSeq(flags) {
@@ -132,7 +138,7 @@ func search(t *testing.T, flags, optimise string) string {
 	if strings.Contains(flags, "CYCLES") {
 		goal, options = "-DNP", append(options, "-l")
 	}
-	run("spin", append(defines, "-a", "cutover.pml")...)
+	run("spin", append(defines, "-a", model)...)
 	run("gcc", optimise, goal, "-DNOREDUCE", "-DMEMLIM=1500", "-o", "pan", "pan.c")
 	report := run("./pan", options...)
 	t.Log(report)
