@@ -75,6 +75,9 @@ func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRe
 		return err
 	}
 	name := q.GetName()
+	if err := s.errIfRecoverable(ctx, name); err != nil {
+		return err
+	}
 	if err := s.apply(ctx, ledger.Create{Name: name, Spec: spec}, name); err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ var codes = []struct {
 	{ledger.ErrFull, connect.CodeResourceExhausted},
 	{syscall.ENOSPC, connect.CodeResourceExhausted},
 	{ledger.ErrLost, connect.CodeFailedPrecondition},
+	{ledger.ErrNotLost, connect.CodeFailedPrecondition},
+	{site.ErrNoCheckpoint, connect.CodeDataLoss},
 	{ledger.ErrDraining, connect.CodeFailedPrecondition},
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},
 	{ledger.ErrTooFew, connect.CodeFailedPrecondition},

@@ -35,9 +35,12 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
-	var silent []string
-	if answer.Desktops, silent = s.desktopsAt(ctx, []cluster.Site{site}); len(silent) > 0 {
-		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(silent)))
+	known := s.sightingsAt(ctx, []cluster.Site{site}, nil)
+	if answer.Desktops = known.lostDesktops(); len(known.unreachable) > 0 {
+		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.unreachable)))
+	}
+	if q.GetConfirm() {
+		s.tellStandbys(ctx, known)
 	}
 	return answer, nil
 }
@@ -81,7 +84,8 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool) 
 func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
 	answer := &apiv1.DeclareLostResponse{Consequences: []string{
 		fmt.Sprintf("no other site hears from %s again; switch it off first, since if it is only cut off it goes on running its desktops", lost),
-		fmt.Sprintf("every desktop at %s is lost with its disk, and its name can be used again", lost),
+		fmt.Sprintf("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost),
+		"a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good",
 	}}
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {

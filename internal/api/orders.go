@@ -82,6 +82,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("image.remove", "")
 	case ledger.Forfeit:
 		return event("site.recover", fmt.Sprintf("block %d of the disk is given up", c.Rot.Number))
+	case ledger.Recover:
+		return event(either(c.Recovery.Discard, "desktop.discard", "desktop.recover"), "lost with site "+string(c.Site))
 	case ledger.Salvage:
 		return event("site.recover", "stuck failovers may use any disk")
 	}

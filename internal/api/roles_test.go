@@ -37,10 +37,10 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 	// These hold whatever the rules are changed to.
 	for role, names := range map[pki.Role]string{
 		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListStandbys ListTokens
-			ListMoves ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
+			ListCheckpoints ListLostDesktops ListSightings ListMoves ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "CancelMove ForecastMove PinDesktop PrepareMove RecordRevocation RequestMove RevokeTokens StartDesktop StopDesktop",
 		pki.Admin: `AssignDesktop CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken
-			ListCredentials ListGateways ListSightings OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
+			ListCredentials ListGateways RecordSightings RecoverDesktop OpenDisk PauseMoves ReaddressNode RecordPause RecoverSite RestoreDesktop RevokeCredentials SetCommute SetUplink StackImage StartDrain`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			require.Contains(t, paths, name)

@@ -63,7 +63,7 @@ func describeStandby(site cluster.Site, r result[*apiv1.ListStandbysResponse], l
 		standby.Error = client.Message(r.err)
 	}
 	if held := r.value.GetStandbys(); len(held) > 0 {
-		standby.Keeper = held[0].GetKeeper()
+		standby.Keeper, standby.DiskAsOf = held[0].GetKeeper(), held[0].GetDiskAsOf()
 		if i := slices.IndexFunc(lags, func(lag send.Lag) bool { return confirms(r.value.GetContent(), lag) }); i >= 0 {
 			standby.BytesBehind, standby.Compared = uint64(lags[i].Bytes), timestamppb.New(lags[i].At)
 		}
@@ -101,6 +101,9 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 		held, err := s.Holding(ctx, d)
 		obstacle = cmp.Or(obstacle, err)
 		answer.Standbys = []*apiv1.Standby{{Site: string(keeper.Site()), Keeper: string(keeper)}}
+		for _, c := range s.checkpoints(d.Name) {
+			answer.Standbys[0].DiskAsOf = c.GetAsOf()
+		}
 		answer.Content = &apiv1.StandbyContent{DiskRoot: held.Roots[protocol.Disk][:], MemoryRoot: held.Roots[protocol.Memory][:], Receiving: held.Receiving}
 	}
 	if obstacle != nil {

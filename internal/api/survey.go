@@ -73,6 +73,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > stuckAfter {
 			troubles.add(trouble, d.Name)
 		}
+		if state.Orphaned(d) {
+			troubles.add("desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'", d.Name)
+		}
 		if d.Presence != ledger.Resident {
 			continue
 		}

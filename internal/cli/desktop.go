@@ -43,6 +43,8 @@ func newDesktopCommand() *cobra.Command {
 				return api.RestoreDesktop(ctx, &apiv1.RestoreDesktopRequest{Name: name})
 			}),
 		newDesktopEraseCommand(),
+		newDesktopRecoverCommand(),
+		newDesktopStandbysCommand(),
 	)
 	return cmd
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -96,22 +95,13 @@ A site that does not answer hears of it from the others. If one of its cutovers 
 			return err
 		}
 		return cmp.Or(output(answer, func(w io.Writer) {
-			printLostDesktops(w, answer.GetDesktops())
+			if len(answer.GetDesktops()) > 0 {
+				printLostDesktops(w, answer.GetDesktops())
+				show.Line(w, "")
+			}
 			printConsequences(w, "Declaring "+args[0]+" lost", answer.GetConsequences(), *yes)
 		}), incomplete(answer.GetUnreachableSites()))
 	})
-}
-
-func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
-	if len(desktops) == 0 {
-		return
-	}
-	rows := [][]string{{"DESKTOP", "LOST WITH", "EPOCH", "STANDBYS"}}
-	for _, d := range desktops {
-		rows = append(rows, []string{d.GetName(), d.GetSite(), fmt.Sprint(d.GetEpoch()), strings.Join(d.GetStandbySites(), " ")})
-	}
-	show.Table(w, rows)
-	show.Line(w, "")
 }
 
 func yesFlag(cmd *cobra.Command) *bool {

@@ -208,6 +208,18 @@ const (
 	// DriftdeskServiceListSightingsProcedure is the fully-qualified name of the DriftdeskService's
 	// ListSightings RPC.
 	DriftdeskServiceListSightingsProcedure = "/driftdesk.v1.DriftdeskService/ListSightings"
+	// DriftdeskServiceListCheckpointsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListCheckpoints RPC.
+	DriftdeskServiceListCheckpointsProcedure = "/driftdesk.v1.DriftdeskService/ListCheckpoints"
+	// DriftdeskServiceRecordSightingsProcedure is the fully-qualified name of the DriftdeskService's
+	// RecordSightings RPC.
+	DriftdeskServiceRecordSightingsProcedure = "/driftdesk.v1.DriftdeskService/RecordSightings"
+	// DriftdeskServiceListLostDesktopsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListLostDesktops RPC.
+	DriftdeskServiceListLostDesktopsProcedure = "/driftdesk.v1.DriftdeskService/ListLostDesktops"
+	// DriftdeskServiceRecoverDesktopProcedure is the fully-qualified name of the DriftdeskService's
+	// RecoverDesktop RPC.
+	DriftdeskServiceRecoverDesktopProcedure = "/driftdesk.v1.DriftdeskService/RecoverDesktop"
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
@@ -332,6 +344,14 @@ type DriftdeskServiceClient interface {
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
 	ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error)
+	// Does one node's.
+	ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListCheckpointsResponse, error)
+	// Tells one site what the others know of desktops whose standbys it holds.
+	RecordSightings(context.Context, *RecordSightingsRequest) (*RecordSightingsResponse, error)
+	// Lists the desktops of lost sites, each with the checkpoints that it could be recovered from.
+	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
+	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
+	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -701,6 +721,30 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("ListSightings")),
 			connect.WithClientOptions(opts...),
 		),
+		listCheckpoints: connect.NewClient[ListCheckpointsRequest, ListCheckpointsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListCheckpointsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListCheckpoints")),
+			connect.WithClientOptions(opts...),
+		),
+		recordSightings: connect.NewClient[RecordSightingsRequest, RecordSightingsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceRecordSightingsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("RecordSightings")),
+			connect.WithClientOptions(opts...),
+		),
+		listLostDesktops: connect.NewClient[ListLostDesktopsRequest, ListLostDesktopsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListLostDesktopsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListLostDesktops")),
+			connect.WithClientOptions(opts...),
+		),
+		recoverDesktop: connect.NewClient[RecoverDesktopRequest, RecoverDesktopResponse](
+			httpClient,
+			baseURL+DriftdeskServiceRecoverDesktopProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverSite: connect.NewClient[RecoverSiteRequest, RecoverSiteResponse](
 			httpClient,
 			baseURL+DriftdeskServiceRecoverSiteProcedure,
@@ -771,6 +815,10 @@ type driftdeskServiceClient struct {
 	revokeCredentials *connect.Client[RevokeCredentialsRequest, RevokeCredentialsResponse]
 	declareLost       *connect.Client[DeclareLostRequest, DeclareLostResponse]
 	listSightings     *connect.Client[ListSightingsRequest, ListSightingsResponse]
+	listCheckpoints   *connect.Client[ListCheckpointsRequest, ListCheckpointsResponse]
+	recordSightings   *connect.Client[RecordSightingsRequest, RecordSightingsResponse]
+	listLostDesktops  *connect.Client[ListLostDesktopsRequest, ListLostDesktopsResponse]
+	recoverDesktop    *connect.Client[RecoverDesktopRequest, RecoverDesktopResponse]
 	recoverSite       *connect.Client[RecoverSiteRequest, RecoverSiteResponse]
 }
 
@@ -1285,6 +1333,42 @@ func (c *driftdeskServiceClient) ListSightings(ctx context.Context, req *ListSig
 	return nil, err
 }
 
+// ListCheckpoints calls driftdesk.v1.DriftdeskService.ListCheckpoints.
+func (c *driftdeskServiceClient) ListCheckpoints(ctx context.Context, req *ListCheckpointsRequest) (*ListCheckpointsResponse, error) {
+	response, err := c.listCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RecordSightings calls driftdesk.v1.DriftdeskService.RecordSightings.
+func (c *driftdeskServiceClient) RecordSightings(ctx context.Context, req *RecordSightingsRequest) (*RecordSightingsResponse, error) {
+	response, err := c.recordSightings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListLostDesktops calls driftdesk.v1.DriftdeskService.ListLostDesktops.
+func (c *driftdeskServiceClient) ListLostDesktops(ctx context.Context, req *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error) {
+	response, err := c.listLostDesktops.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RecoverDesktop calls driftdesk.v1.DriftdeskService.RecoverDesktop.
+func (c *driftdeskServiceClient) RecoverDesktop(ctx context.Context, req *RecoverDesktopRequest) (*RecoverDesktopResponse, error) {
+	response, err := c.recoverDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoverSite calls driftdesk.v1.DriftdeskService.RecoverSite.
 func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	response, err := c.recoverSite.CallUnary(ctx, connect.NewRequest(req))
@@ -1413,6 +1497,14 @@ type DriftdeskServiceHandler interface {
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 	// Does one site's part in listing a lost site's desktops.
 	ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error)
+	// Does one node's.
+	ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListCheckpointsResponse, error)
+	// Tells one site what the others know of desktops whose standbys it holds.
+	RecordSightings(context.Context, *RecordSightingsRequest) (*RecordSightingsResponse, error)
+	// Lists the desktops of lost sites, each with the checkpoints that it could be recovered from.
+	ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error)
+	// Boots a lost desktop from a checkpoint, in a new epoch. Its memory is lost, and so is all that it wrote after the checkpoint.
+	RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error)
 	// Lets this node's site go on without the nodes that it is waiting for.
 	RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error)
 }
@@ -1778,6 +1870,30 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("ListSightings")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceListCheckpointsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListCheckpointsProcedure,
+		svc.ListCheckpoints,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListCheckpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceRecordSightingsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceRecordSightingsProcedure,
+		svc.RecordSightings,
+		connect.WithSchema(driftdeskServiceMethods.ByName("RecordSightings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceListLostDesktopsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListLostDesktopsProcedure,
+		svc.ListLostDesktops,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListLostDesktops")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceRecoverDesktopHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceRecoverDesktopProcedure,
+		svc.RecoverDesktop,
+		connect.WithSchema(driftdeskServiceMethods.ByName("RecoverDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceRecoverSiteHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceRecoverSiteProcedure,
 		svc.RecoverSite,
@@ -1904,6 +2020,14 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceDeclareLostHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListSightingsProcedure:
 			driftdeskServiceListSightingsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListCheckpointsProcedure:
+			driftdeskServiceListCheckpointsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceRecordSightingsProcedure:
+			driftdeskServiceRecordSightingsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListLostDesktopsProcedure:
+			driftdeskServiceListLostDesktopsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceRecoverDesktopProcedure:
+			driftdeskServiceRecoverDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecoverSiteProcedure:
 			driftdeskServiceRecoverSiteHandler.ServeHTTP(w, r)
 		default:
@@ -2149,6 +2273,22 @@ func (UnimplementedDriftdeskServiceHandler) DeclareLost(context.Context, *Declar
 
 func (UnimplementedDriftdeskServiceHandler) ListSightings(context.Context, *ListSightingsRequest) (*ListSightingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListSightings is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListCheckpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListCheckpoints is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) RecordSightings(context.Context, *RecordSightingsRequest) (*RecordSightingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecordSightings is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListLostDesktops(context.Context, *ListLostDesktopsRequest) (*ListLostDesktopsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListLostDesktops is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) RecoverDesktop(context.Context, *RecoverDesktopRequest) (*RecoverDesktopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverDesktop is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {

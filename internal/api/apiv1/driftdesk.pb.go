@@ -4554,7 +4554,9 @@ type Standby struct {
 	BytesBehind uint64                 `protobuf:"varint,5,opt,name=bytes_behind,json=bytesBehind,proto3" json:"bytes_behind,omitempty"`
 	Compared    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=compared,proto3" json:"compared,omitempty"`
 	// Why the desktop's user could not have it moved there now.
-	Obstacle      string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The moment to which the disk would go back if the desktop's site were lost. Unset if the keeper has no checkpoint.
+	DiskAsOf      *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=disk_as_of,json=diskAsOf,proto3" json:"disk_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4636,6 +4638,13 @@ func (x *Standby) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *Standby) GetDiskAsOf() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DiskAsOf
+	}
+	return nil
 }
 
 type GetImageSkewRequest struct {
@@ -10389,7 +10398,9 @@ type LostDesktop struct {
 	Site  string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The sites that hold a standby of it.
-	StandbySites  []string `protobuf:"bytes,5,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
+	StandbySites []string `protobuf:"bytes,5,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
+	// The best first. With none, the desktop cannot be recovered.
+	Checkpoints   []*Checkpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10459,11 +10470,620 @@ func (x *LostDesktop) GetStandbySites() []string {
 	return nil
 }
 
+func (x *LostDesktop) GetCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+// A desktop's disk as it was at one moment, which one node of a standby has kept.
+type Checkpoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop string                 `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// By the clock of the desktop's host.
+	AsOf  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Epoch uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Of the overlay's hash tree, in hex.
+	Root string `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	User string `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`
+	// The node keeps the standby, and so was chosen to run the desktop.
+	Keeper        bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+}
+
+func (x *Checkpoint) GetDesktop() string {
+	if x != nil {
+		return x.Desktop
+	}
+	return ""
+}
+
+func (x *Checkpoint) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Checkpoint) GetAsOf() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Checkpoint) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Checkpoint) GetKeeper() bool {
+	if x != nil {
+		return x.Keeper
+	}
+	return false
+}
+
+type ListCheckpointsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCheckpointsRequest) Reset() {
+	*x = ListCheckpointsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCheckpointsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCheckpointsRequest) ProtoMessage() {}
+
+func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
+func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+}
+
+func (x *ListCheckpointsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ListCheckpointsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints   []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCheckpointsResponse) Reset() {
+	*x = ListCheckpointsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCheckpointsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCheckpointsResponse) ProtoMessage() {}
+
+func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
+func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+}
+
+func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+type ListLostDesktopsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means every site that has been declared lost.
+	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLostDesktopsRequest) Reset() {
+	*x = ListLostDesktopsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLostDesktopsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLostDesktopsRequest) ProtoMessage() {}
+
+func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
+func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+}
+
+func (x *ListLostDesktopsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ListLostDesktopsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name.
+	Desktops         []*LostDesktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	UnreachableSites []string       `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	// Those that have been declared lost.
+	LostSites     []string `protobuf:"bytes,3,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLostDesktopsResponse) Reset() {
+	*x = ListLostDesktopsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLostDesktopsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLostDesktopsResponse) ProtoMessage() {}
+
+func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
+func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+}
+
+func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+func (x *ListLostDesktopsResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *ListLostDesktopsResponse) GetLostSites() []string {
+	if x != nil {
+		return x.LostSites
+	}
+	return nil
+}
+
+type RecoverDesktopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As ListLostDesktops gave it. Its first checkpoint is used, or another with the same disk.
+	Desktop *LostDesktop `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// Erases its standbys and frees its name instead.
+	Discard       bool `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverDesktopRequest) Reset() {
+	*x = RecoverDesktopRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverDesktopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverDesktopRequest) ProtoMessage() {}
+
+func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
+func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+}
+
+func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+func (x *RecoverDesktopRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+type RecoverDesktopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if it was discarded. It is stopped if it was so, or if its new host lacks the memory.
+	Desktop       *Desktop `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverDesktopResponse) Reset() {
+	*x = RecoverDesktopResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverDesktopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverDesktopResponse) ProtoMessage() {}
+
+func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
+func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+}
+
+func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+// What 'desktop recover' makes of ListLostDesktops and RecoverDesktop.
+type Recoveries struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Recoveries       []*Recoveries_Recovery `protobuf:"bytes,1,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Recoveries) Reset() {
+	*x = Recoveries{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recoveries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recoveries) ProtoMessage() {}
+
+func (x *Recoveries) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
+func (*Recoveries) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+}
+
+func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *Recoveries) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
+}
+
+type RecordSightingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordSightingsRequest) Reset() {
+	*x = RecordSightingsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordSightingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordSightingsRequest) ProtoMessage() {}
+
+func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
+func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+}
+
+func (x *RecordSightingsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RecordSightingsRequest) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+type RecordSightingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordSightingsResponse) Reset() {
+	*x = RecordSightingsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordSightingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordSightingsResponse) ProtoMessage() {}
+
+func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
+func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+}
+
+// What one site knows of a name.
+type Sighting struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *LostDesktop           `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Erased  bool                   `protobuf:"varint,2,opt,name=erased,proto3" json:"erased,omitempty"`
+	// The site owns it, or will once the sites in question are declared lost.
+	Owned bool `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"`
+	// The site has a standby that waits for an operator's decision.
+	Orphaned      bool `protobuf:"varint,4,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+}
+
+func (x *Sighting) GetDesktop() *LostDesktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
+func (x *Sighting) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
+func (x *Sighting) GetOwned() bool {
+	if x != nil {
+		return x.Owned
+	}
+	return false
+}
+
+func (x *Sighting) GetOrphaned() bool {
+	if x != nil {
+		return x.Orphaned
+	}
+	return false
+}
+
 type ListSightingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The site that is asked.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// The desktops that it last heard to be at these sites are listed, and also those of these names.
+	// The sites in question. Without names, the desktops that it last heard to be there are listed.
 	AtSites       []string `protobuf:"bytes,2,rep,name=at_sites,json=atSites,proto3" json:"at_sites,omitempty"`
 	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -10472,7 +11092,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10484,7 +11104,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10497,7 +11117,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -10522,15 +11142,15 @@ func (x *ListSightingsRequest) GetNames() []string {
 }
 
 type ListSightingsResponse struct {
-	state         protoimpl.MessageState            `protogen:"open.v1"`
-	Sightings     []*ListSightingsResponse_Sighting `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sightings     []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10542,7 +11162,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10555,10 +11175,10 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
-func (x *ListSightingsResponse) GetSightings() []*ListSightingsResponse_Sighting {
+func (x *ListSightingsResponse) GetSightings() []*Sighting {
 	if x != nil {
 		return x.Sightings
 	}
@@ -10575,7 +11195,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10587,7 +11207,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10600,7 +11220,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -10619,7 +11239,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10631,7 +11251,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10644,7 +11264,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -10665,7 +11285,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10677,7 +11297,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10718,7 +11338,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10730,7 +11350,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10779,7 +11399,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10791,7 +11411,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10840,7 +11460,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10852,7 +11472,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10897,7 +11517,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10909,7 +11529,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10976,7 +11596,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10988,7 +11608,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11049,7 +11669,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11061,7 +11681,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11091,31 +11711,32 @@ func (x *Readiness_Reason) GetDesktops() uint32 {
 	return 0
 }
 
-type ListSightingsResponse_Sighting struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Desktop *LostDesktop           `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
-	Erased  bool                   `protobuf:"varint,2,opt,name=erased,proto3" json:"erased,omitempty"`
-	// The site that is asked owns it, or will once at_sites are declared lost.
-	Owned         bool `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"`
+type Recoveries_Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lost  *LostDesktop           `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Set once it has been recovered.
+	Desktop       *Desktop `protobuf:"bytes,2,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	Discarded     bool     `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Error         string   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListSightingsResponse_Sighting) Reset() {
-	*x = ListSightingsResponse_Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+func (x *Recoveries_Recovery) Reset() {
+	*x = Recoveries_Recovery{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListSightingsResponse_Sighting) String() string {
+func (x *Recoveries_Recovery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListSightingsResponse_Sighting) ProtoMessage() {}
+func (*Recoveries_Recovery) ProtoMessage() {}
 
-func (x *ListSightingsResponse_Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11126,30 +11747,37 @@ func (x *ListSightingsResponse_Sighting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListSightingsResponse_Sighting.ProtoReflect.Descriptor instead.
-func (*ListSightingsResponse_Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151, 0}
+// Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
+func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157, 0}
 }
 
-func (x *ListSightingsResponse_Sighting) GetDesktop() *LostDesktop {
+func (x *Recoveries_Recovery) GetLost() *LostDesktop {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *Recoveries_Recovery) GetDesktop() *Desktop {
 	if x != nil {
 		return x.Desktop
 	}
 	return nil
 }
 
-func (x *ListSightingsResponse_Sighting) GetErased() bool {
+func (x *Recoveries_Recovery) GetDiscarded() bool {
 	if x != nil {
-		return x.Erased
+		return x.Discarded
 	}
 	return false
 }
 
-func (x *ListSightingsResponse_Sighting) GetOwned() bool {
+func (x *Recoveries_Recovery) GetError() string {
 	if x != nil {
-		return x.Owned
+		return x.Error
 	}
-	return false
+	return ""
 }
 
 var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
@@ -11513,7 +12141,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tdisk_root\x18\x01 \x01(\fR\bdiskRoot\x12\x1f\n" +
 	"\vmemory_root\x18\x02 \x01(\fR\n" +
 	"memoryRoot\x12\x1c\n" +
-	"\treceiving\x18\x03 \x01(\bR\treceiving\"\xe0\x01\n" +
+	"\treceiving\x18\x03 \x01(\bR\treceiving\"\x9a\x02\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -11521,7 +12149,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\trefreshed\x18\x04 \x01(\bR\trefreshed\x12!\n" +
 	"\fbytes_behind\x18\x05 \x01(\x04R\vbytesBehind\x126\n" +
 	"\bcompared\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bcompared\x12\x1a\n" +
-	"\bobstacle\x18\a \x01(\tR\bobstacle\"\x15\n" +
+	"\bobstacle\x18\a \x01(\tR\bobstacle\x128\n" +
+	"\n" +
+	"disk_as_of\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\bdiskAsOf\"\x15\n" +
 	"\x13GetImageSkewRequest\"\xa1\x01\n" +
 	"\x14GetImageSkewResponse\x12/\n" +
 	"\x06images\x18\x01 \x03(\v2\x17.driftdesk.v1.ImageSkewR\x06images\x12+\n" +
@@ -11931,23 +12561,65 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
-	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\"\x80\x01\n" +
+	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\"\xbc\x01\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
-	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\"[\n" +
-	"\x14ListSightingsRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
-	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xd2\x01\n" +
-	"\x15ListSightingsResponse\x12J\n" +
-	"\tsightings\x18\x01 \x03(\v2,.driftdesk.v1.ListSightingsResponse.SightingR\tsightings\x1am\n" +
+	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\x12:\n" +
+	"\vcheckpoints\x18\x06 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\"\xc1\x01\n" +
+	"\n" +
+	"Checkpoint\x12\x18\n" +
+	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12/\n" +
+	"\x05as_of\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\tR\x04root\x12\x12\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user\x12\x16\n" +
+	"\x06keeper\x18\a \x01(\bR\x06keeper\".\n" +
+	"\x16ListCheckpointsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +
+	"\x17ListCheckpointsResponse\x12:\n" +
+	"\vcheckpoints\x18\x01 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\"-\n" +
+	"\x17ListLostDesktopsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\x9d\x01\n" +
+	"\x18ListLostDesktopsResponse\x125\n" +
+	"\bdesktops\x18\x01 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
+	"\n" +
+	"lost_sites\x18\x03 \x03(\tR\tlostSites\"f\n" +
+	"\x15RecoverDesktopRequest\x123\n" +
+	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x18\n" +
+	"\adiscard\x18\x02 \x01(\bR\adiscard\"I\n" +
+	"\x16RecoverDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x9d\x02\n" +
+	"\n" +
+	"Recoveries\x12A\n" +
+	"\n" +
+	"recoveries\x18\x01 \x03(\v2!.driftdesk.v1.Recoveries.RecoveryR\n" +
+	"recoveries\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x1a\x9e\x01\n" +
+	"\bRecovery\x12-\n" +
+	"\x04lost\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\x04lost\x12/\n" +
+	"\adesktop\x18\x02 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x1c\n" +
+	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"b\n" +
+	"\x16RecordSightingsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
+	"\tsightings\x18\x02 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\x19\n" +
+	"\x17RecordSightingsResponse\"\x89\x01\n" +
 	"\bSighting\x123\n" +
 	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x16\n" +
 	"\x06erased\x18\x02 \x01(\bR\x06erased\x12\x14\n" +
-	"\x05owned\x18\x03 \x01(\bR\x05owned\".\n" +
+	"\x05owned\x18\x03 \x01(\bR\x05owned\x12\x1a\n" +
+	"\borphaned\x18\x04 \x01(\bR\borphaned\"[\n" +
+	"\x14ListSightingsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
+	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
+	"\x15ListSightingsResponse\x124\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\".\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"9\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
@@ -12001,7 +12673,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xda'\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\xda*\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12O\n" +
 	"\n" +
@@ -12078,7 +12750,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fListCredentials\x12$.driftdesk.v1.ListCredentialsRequest\x1a%.driftdesk.v1.ListCredentialsResponse\x12d\n" +
 	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12R\n" +
 	"\vDeclareLost\x12 .driftdesk.v1.DeclareLostRequest\x1a!.driftdesk.v1.DeclareLostResponse\x12X\n" +
-	"\rListSightings\x12\".driftdesk.v1.ListSightingsRequest\x1a#.driftdesk.v1.ListSightingsResponse\x12R\n" +
+	"\rListSightings\x12\".driftdesk.v1.ListSightingsRequest\x1a#.driftdesk.v1.ListSightingsResponse\x12^\n" +
+	"\x0fListCheckpoints\x12$.driftdesk.v1.ListCheckpointsRequest\x1a%.driftdesk.v1.ListCheckpointsResponse\x12^\n" +
+	"\x0fRecordSightings\x12$.driftdesk.v1.RecordSightingsRequest\x1a%.driftdesk.v1.RecordSightingsResponse\x12a\n" +
+	"\x10ListLostDesktops\x12%.driftdesk.v1.ListLostDesktopsRequest\x1a&.driftdesk.v1.ListLostDesktopsResponse\x12[\n" +
+	"\x0eRecoverDesktop\x12#.driftdesk.v1.RecoverDesktopRequest\x1a$.driftdesk.v1.RecoverDesktopResponse\x12R\n" +
 	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponseB3Z1github.com/driftdesk/driftdesk/internal/api/apiv1b\x06proto3"
 
 var (
@@ -12094,194 +12770,205 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 163)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 174)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
-	(MemberState)(0),                       // 0: driftdesk.v1.MemberState
-	(DesktopState)(0),                      // 1: driftdesk.v1.DesktopState
-	(TokenState)(0),                        // 2: driftdesk.v1.TokenState
-	(MoveState)(0),                         // 3: driftdesk.v1.MoveState
-	(Punctuality)(0),                       // 4: driftdesk.v1.Punctuality
-	(DesktopFilter)(0),                     // 5: driftdesk.v1.DesktopFilter
-	(LayerState)(0),                        // 6: driftdesk.v1.LayerState
-	(*Site)(nil),                           // 7: driftdesk.v1.Site
-	(*Node)(nil),                           // 8: driftdesk.v1.Node
-	(*Member)(nil),                         // 9: driftdesk.v1.Member
-	(*ListMembersRequest)(nil),             // 10: driftdesk.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),            // 11: driftdesk.v1.ListMembersResponse
-	(*InviteNodeRequest)(nil),              // 12: driftdesk.v1.InviteNodeRequest
-	(*InviteNodeResponse)(nil),             // 13: driftdesk.v1.InviteNodeResponse
-	(*JoinClusterRequest)(nil),             // 14: driftdesk.v1.JoinClusterRequest
-	(*JoinClusterResponse)(nil),            // 15: driftdesk.v1.JoinClusterResponse
-	(*ReaddressNodeRequest)(nil),           // 16: driftdesk.v1.ReaddressNodeRequest
-	(*ReaddressNodeResponse)(nil),          // 17: driftdesk.v1.ReaddressNodeResponse
-	(*ExpelNodeRequest)(nil),               // 18: driftdesk.v1.ExpelNodeRequest
-	(*ExpelNodeResponse)(nil),              // 19: driftdesk.v1.ExpelNodeResponse
-	(*Credential)(nil),                     // 20: driftdesk.v1.Credential
-	(*IssueCredentialRequest)(nil),         // 21: driftdesk.v1.IssueCredentialRequest
-	(*IssueCredentialResponse)(nil),        // 22: driftdesk.v1.IssueCredentialResponse
-	(*ListCredentialsRequest)(nil),         // 23: driftdesk.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),        // 24: driftdesk.v1.ListCredentialsResponse
-	(*RevokeCredentialsRequest)(nil),       // 25: driftdesk.v1.RevokeCredentialsRequest
-	(*RevokeCredentialsResponse)(nil),      // 26: driftdesk.v1.RevokeCredentialsResponse
-	(*Image)(nil),                          // 27: driftdesk.v1.Image
-	(*Desktop)(nil),                        // 28: driftdesk.v1.Desktop
-	(*Deletion)(nil),                       // 29: driftdesk.v1.Deletion
-	(*Erasure)(nil),                        // 30: driftdesk.v1.Erasure
-	(*Pin)(nil),                            // 31: driftdesk.v1.Pin
-	(*Token)(nil),                          // 32: driftdesk.v1.Token
-	(*Stall)(nil),                          // 33: driftdesk.v1.Stall
-	(*Move)(nil),                           // 34: driftdesk.v1.Move
-	(*TimeSpent)(nil),                      // 35: driftdesk.v1.TimeSpent
-	(*Round)(nil),                          // 36: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),             // 37: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),            // 38: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                       // 39: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),              // 40: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),             // 41: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),          // 42: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),         // 43: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),                 // 44: driftdesk.v1.DesktopSummary
-	(*ListMovesRequest)(nil),               // 45: driftdesk.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),              // 46: driftdesk.v1.ListMovesResponse
-	(*Traffic)(nil),                        // 47: driftdesk.v1.Traffic
-	(*LinkUse)(nil),                        // 48: driftdesk.v1.LinkUse
-	(*ReportRushRequest)(nil),              // 49: driftdesk.v1.ReportRushRequest
-	(*ReportRushResponse)(nil),             // 50: driftdesk.v1.ReportRushResponse
-	(*MoveFigures)(nil),                    // 51: driftdesk.v1.MoveFigures
-	(*Spread)(nil),                         // 52: driftdesk.v1.Spread
-	(*LinkReport)(nil),                     // 53: driftdesk.v1.LinkReport
-	(*ListStandbysRequest)(nil),            // 54: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),           // 55: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),                 // 56: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                        // 57: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),            // 58: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),           // 59: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                      // 60: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                       // 61: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                           // 62: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),              // 63: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),             // 64: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                      // 65: driftdesk.v1.Checksums
-	(*Event)(nil),                          // 66: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),              // 67: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),             // 68: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),                  // 69: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),                 // 70: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),             // 71: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),            // 72: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),              // 73: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),             // 74: driftdesk.v1.StackImageResponse
-	(*PushImageRequest)(nil),               // 75: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),              // 76: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),             // 77: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),            // 78: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),               // 79: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),              // 80: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),             // 81: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),            // 82: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                     // 83: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),             // 84: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),            // 85: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),            // 86: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),           // 87: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),              // 88: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),             // 89: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),           // 90: driftdesk.v1.CreateDesktopRequest
-	(*CreateDesktopResponse)(nil),          // 91: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),            // 92: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),           // 93: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),              // 94: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),             // 95: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),            // 96: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),           // 97: driftdesk.v1.StartDesktopResponse
-	(*StopDesktopRequest)(nil),             // 98: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),            // 99: driftdesk.v1.StopDesktopResponse
-	(*DeleteDesktopRequest)(nil),           // 100: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),          // 101: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),          // 102: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),         // 103: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),            // 104: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),           // 105: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),             // 106: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),            // 107: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),              // 108: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),             // 109: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                      // 110: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                     // 111: driftdesk.v1.SiteSilent
-	(*ExportDiskRequest)(nil),              // 112: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),             // 113: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),                // 114: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),               // 115: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),             // 116: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),            // 117: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),               // 118: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),              // 119: driftdesk.v1.WatchMoveResponse
-	(*CancelMoveRequest)(nil),              // 120: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),             // 121: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),             // 122: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),            // 123: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),               // 124: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),              // 125: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),            // 126: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),           // 127: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                          // 128: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),              // 129: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),             // 130: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),                // 131: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),               // 132: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),              // 133: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),             // 134: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),              // 135: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),             // 136: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),             // 137: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),            // 138: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),           // 139: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),          // 140: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),              // 141: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),             // 142: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),              // 143: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 144: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),              // 145: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),             // 146: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),            // 147: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),           // 148: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),        // 149: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),       // 150: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),            // 151: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),           // 152: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                        // 153: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),             // 154: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),            // 155: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                    // 156: driftdesk.v1.LostDesktop
-	(*ListSightingsRequest)(nil),           // 157: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),          // 158: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),             // 159: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),            // 160: driftdesk.v1.RecoverSiteResponse
-	nil,                                    // 161: driftdesk.v1.LinkLoad.FromSitesEntry
-	(*ListLayersResponse_Holding)(nil),     // 162: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),         // 163: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),      // 164: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),      // 165: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),                 // 166: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),                 // 167: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),               // 168: driftdesk.v1.Readiness.Reason
-	(*ListSightingsResponse_Sighting)(nil), // 169: driftdesk.v1.ListSightingsResponse.Sighting
-	(*timestamppb.Timestamp)(nil),          // 170: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),            // 171: google.protobuf.Duration
+	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
+	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
+	(TokenState)(0),                    // 2: driftdesk.v1.TokenState
+	(MoveState)(0),                     // 3: driftdesk.v1.MoveState
+	(Punctuality)(0),                   // 4: driftdesk.v1.Punctuality
+	(DesktopFilter)(0),                 // 5: driftdesk.v1.DesktopFilter
+	(LayerState)(0),                    // 6: driftdesk.v1.LayerState
+	(*Site)(nil),                       // 7: driftdesk.v1.Site
+	(*Node)(nil),                       // 8: driftdesk.v1.Node
+	(*Member)(nil),                     // 9: driftdesk.v1.Member
+	(*ListMembersRequest)(nil),         // 10: driftdesk.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),        // 11: driftdesk.v1.ListMembersResponse
+	(*InviteNodeRequest)(nil),          // 12: driftdesk.v1.InviteNodeRequest
+	(*InviteNodeResponse)(nil),         // 13: driftdesk.v1.InviteNodeResponse
+	(*JoinClusterRequest)(nil),         // 14: driftdesk.v1.JoinClusterRequest
+	(*JoinClusterResponse)(nil),        // 15: driftdesk.v1.JoinClusterResponse
+	(*ReaddressNodeRequest)(nil),       // 16: driftdesk.v1.ReaddressNodeRequest
+	(*ReaddressNodeResponse)(nil),      // 17: driftdesk.v1.ReaddressNodeResponse
+	(*ExpelNodeRequest)(nil),           // 18: driftdesk.v1.ExpelNodeRequest
+	(*ExpelNodeResponse)(nil),          // 19: driftdesk.v1.ExpelNodeResponse
+	(*Credential)(nil),                 // 20: driftdesk.v1.Credential
+	(*IssueCredentialRequest)(nil),     // 21: driftdesk.v1.IssueCredentialRequest
+	(*IssueCredentialResponse)(nil),    // 22: driftdesk.v1.IssueCredentialResponse
+	(*ListCredentialsRequest)(nil),     // 23: driftdesk.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),    // 24: driftdesk.v1.ListCredentialsResponse
+	(*RevokeCredentialsRequest)(nil),   // 25: driftdesk.v1.RevokeCredentialsRequest
+	(*RevokeCredentialsResponse)(nil),  // 26: driftdesk.v1.RevokeCredentialsResponse
+	(*Image)(nil),                      // 27: driftdesk.v1.Image
+	(*Desktop)(nil),                    // 28: driftdesk.v1.Desktop
+	(*Deletion)(nil),                   // 29: driftdesk.v1.Deletion
+	(*Erasure)(nil),                    // 30: driftdesk.v1.Erasure
+	(*Pin)(nil),                        // 31: driftdesk.v1.Pin
+	(*Token)(nil),                      // 32: driftdesk.v1.Token
+	(*Stall)(nil),                      // 33: driftdesk.v1.Stall
+	(*Move)(nil),                       // 34: driftdesk.v1.Move
+	(*TimeSpent)(nil),                  // 35: driftdesk.v1.TimeSpent
+	(*Round)(nil),                      // 36: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),         // 37: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),        // 38: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                   // 39: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),          // 40: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),         // 41: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),      // 42: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),     // 43: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),             // 44: driftdesk.v1.DesktopSummary
+	(*ListMovesRequest)(nil),           // 45: driftdesk.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 46: driftdesk.v1.ListMovesResponse
+	(*Traffic)(nil),                    // 47: driftdesk.v1.Traffic
+	(*LinkUse)(nil),                    // 48: driftdesk.v1.LinkUse
+	(*ReportRushRequest)(nil),          // 49: driftdesk.v1.ReportRushRequest
+	(*ReportRushResponse)(nil),         // 50: driftdesk.v1.ReportRushResponse
+	(*MoveFigures)(nil),                // 51: driftdesk.v1.MoveFigures
+	(*Spread)(nil),                     // 52: driftdesk.v1.Spread
+	(*LinkReport)(nil),                 // 53: driftdesk.v1.LinkReport
+	(*ListStandbysRequest)(nil),        // 54: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),       // 55: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),             // 56: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                    // 57: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),        // 58: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),       // 59: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                  // 60: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                   // 61: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                       // 62: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),          // 63: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),         // 64: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                  // 65: driftdesk.v1.Checksums
+	(*Event)(nil),                      // 66: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),          // 67: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 68: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),              // 69: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),             // 70: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),         // 71: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),        // 72: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),          // 73: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),         // 74: driftdesk.v1.StackImageResponse
+	(*PushImageRequest)(nil),           // 75: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 76: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 77: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 78: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 79: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 80: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 81: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 82: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 83: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 84: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 85: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 86: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 87: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 88: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 89: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 90: driftdesk.v1.CreateDesktopRequest
+	(*CreateDesktopResponse)(nil),      // 91: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 92: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 93: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 94: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 95: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 96: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 97: driftdesk.v1.StartDesktopResponse
+	(*StopDesktopRequest)(nil),         // 98: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 99: driftdesk.v1.StopDesktopResponse
+	(*DeleteDesktopRequest)(nil),       // 100: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 101: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 102: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 103: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 104: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 105: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 106: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 107: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 108: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 109: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 110: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 111: driftdesk.v1.SiteSilent
+	(*ExportDiskRequest)(nil),          // 112: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 113: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 114: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 115: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 116: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 117: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 118: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 119: driftdesk.v1.WatchMoveResponse
+	(*CancelMoveRequest)(nil),          // 120: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 121: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 122: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 123: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 124: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 125: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 126: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 127: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 128: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 129: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 130: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 131: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 132: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 133: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 134: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 135: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 136: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 137: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 138: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 139: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 140: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 141: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 142: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 143: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 144: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 145: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 146: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 147: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 148: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 149: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 150: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 151: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 152: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 153: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 154: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 155: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 156: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 157: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 158: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 159: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 160: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 161: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 162: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 163: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 164: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 165: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 166: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 167: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 168: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 169: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 170: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 171: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 172: driftdesk.v1.LinkLoad.FromSitesEntry
+	(*ListLayersResponse_Holding)(nil), // 173: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 174: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 175: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 176: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 177: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 178: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 179: driftdesk.v1.Readiness.Reason
+	(*Recoveries_Recovery)(nil),        // 180: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 181: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 182: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	170, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	181, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	171, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	170, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	182, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	181, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	170, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	170, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	170, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	181, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	181, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	181, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -12291,262 +12978,281 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
 	29,  // 20: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	170, // 21: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	170, // 22: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	170, // 23: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	170, // 24: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	181, // 21: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	181, // 22: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	181, // 23: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	181, // 24: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 25: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	170, // 26: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	170, // 27: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	170, // 28: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	171, // 29: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	181, // 26: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	181, // 27: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	181, // 28: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	182, // 29: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
 	3,   // 30: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	170, // 31: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	170, // 32: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	171, // 33: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	171, // 34: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	181, // 31: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	181, // 32: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	182, // 33: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	182, // 34: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	65,  // 35: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	65,  // 36: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	171, // 37: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	182, // 37: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	36,  // 38: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	33,  // 39: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	171, // 40: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	182, // 40: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	35,  // 41: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 42: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	171, // 43: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	171, // 44: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	171, // 45: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	171, // 46: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	182, // 43: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	182, // 44: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	182, // 45: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	182, // 46: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 47: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	39,  // 48: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 49: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	34,  // 50: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	161, // 51: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	172, // 51: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	38,  // 52: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 53: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	44,  // 54: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 55: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	34,  // 56: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	29,  // 57: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	170, // 58: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	170, // 59: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	181, // 58: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	181, // 59: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	34,  // 60: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	47,  // 61: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	170, // 62: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	171, // 63: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	181, // 62: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	182, // 63: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	48,  // 64: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	48,  // 65: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	171, // 66: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	170, // 67: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	170, // 68: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	170, // 69: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	170, // 70: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	171, // 71: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	182, // 66: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	181, // 67: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	181, // 68: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	181, // 69: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	181, // 70: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	182, // 71: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	51,  // 72: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	53,  // 73: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	34,  // 74: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	170, // 75: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	171, // 76: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	181, // 75: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	182, // 76: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	52,  // 78: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	35,  // 79: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	171, // 80: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	171, // 81: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	171, // 82: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	182, // 80: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	182, // 81: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	182, // 82: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	51,  // 83: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	48,  // 84: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
 	57,  // 85: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	56,  // 86: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	170, // 87: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	60,  // 88: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	61,  // 89: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	62,  // 90: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	162, // 91: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	163, // 92: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	170, // 93: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	171, // 94: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	171, // 95: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	170, // 96: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	170, // 97: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	66,  // 98: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 99: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	164, // 100: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	165, // 101: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 102: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 103: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 104: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 105: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 106: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 107: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 108: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	83,  // 109: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	83,  // 110: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 111: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 112: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 113: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	28,  // 114: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 115: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	171, // 116: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 117: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	171, // 118: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 119: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 120: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 121: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 122: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 123: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 124: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	166, // 125: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	167, // 126: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 127: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 128: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 129: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	171, // 130: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	171, // 131: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	171, // 132: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	170, // 133: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	128, // 134: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	128, // 135: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	170, // 136: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 137: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 138: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 139: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 140: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 141: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	170, // 142: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	28,  // 143: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	171, // 144: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	153, // 145: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	156, // 146: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	169, // 147: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.ListSightingsResponse.Sighting
-	27,  // 148: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	57,  // 149: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	168, // 150: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	156, // 151: driftdesk.v1.ListSightingsResponse.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	69,  // 152: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	67,  // 153: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 154: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 155: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 156: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 157: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 158: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 159: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	58,  // 160: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	63,  // 161: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	71,  // 162: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	73,  // 163: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	88,  // 164: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	75,  // 165: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	77,  // 166: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	84,  // 167: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	79,  // 168: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	81,  // 169: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	86,  // 170: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	90,  // 171: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	92,  // 172: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	94,  // 173: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	96,  // 174: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	98,  // 175: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	100, // 176: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	102, // 177: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	104, // 178: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	106, // 179: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	108, // 180: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	112, // 181: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	114, // 182: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	116, // 183: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	118, // 184: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	120, // 185: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	122, // 186: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	124, // 187: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	126, // 188: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	129, // 189: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	131, // 190: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	133, // 191: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	135, // 192: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	137, // 193: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	139, // 194: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	141, // 195: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	143, // 196: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	145, // 197: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	147, // 198: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	149, // 199: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	151, // 200: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 201: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 202: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 203: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 204: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 205: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 206: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 207: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 208: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	154, // 209: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	157, // 210: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	159, // 211: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	70,  // 212: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	68,  // 213: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 214: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 215: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 216: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 217: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 218: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 219: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	59,  // 220: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	64,  // 221: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	72,  // 222: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	74,  // 223: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	89,  // 224: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	76,  // 225: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	78,  // 226: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	85,  // 227: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	80,  // 228: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	82,  // 229: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	87,  // 230: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	91,  // 231: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	93,  // 232: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	95,  // 233: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	97,  // 234: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	99,  // 235: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	101, // 236: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	103, // 237: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	105, // 238: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	107, // 239: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	109, // 240: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	113, // 241: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	115, // 242: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	117, // 243: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	119, // 244: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	121, // 245: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	123, // 246: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	125, // 247: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	127, // 248: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	130, // 249: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	132, // 250: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	134, // 251: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	136, // 252: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	138, // 253: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	140, // 254: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	142, // 255: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	144, // 256: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	146, // 257: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	148, // 258: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	150, // 259: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	152, // 260: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 261: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 262: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 263: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 264: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 265: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 266: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 267: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 268: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	155, // 269: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	158, // 270: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	160, // 271: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	212, // [212:272] is the sub-list for method output_type
-	152, // [152:212] is the sub-list for method input_type
-	152, // [152:152] is the sub-list for extension type_name
-	152, // [152:152] is the sub-list for extension extendee
-	0,   // [0:152] is the sub-list for field type_name
+	181, // 87: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	181, // 88: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	60,  // 89: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	61,  // 90: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	62,  // 91: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	173, // 92: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	174, // 93: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	181, // 94: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	182, // 95: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	182, // 96: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	181, // 97: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	181, // 98: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	66,  // 99: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 100: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	175, // 101: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	176, // 102: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 103: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 104: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 105: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 106: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 107: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 108: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 109: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	83,  // 110: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	83,  // 111: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 112: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 113: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 114: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	28,  // 115: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 116: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	182, // 117: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 118: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	182, // 119: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 120: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 121: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 122: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 123: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 124: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 125: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	177, // 126: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	178, // 127: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 128: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 129: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 130: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	182, // 131: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	182, // 132: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	182, // 133: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	181, // 134: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	128, // 135: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	128, // 136: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	181, // 137: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 138: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 139: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 140: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 141: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 142: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	181, // 143: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	28,  // 144: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	182, // 145: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	153, // 146: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	156, // 147: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	157, // 148: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	181, // 149: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	157, // 150: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	156, // 151: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	156, // 152: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 153: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	180, // 154: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	167, // 155: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	156, // 156: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	167, // 157: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 158: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	57,  // 159: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	179, // 160: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	156, // 161: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 162: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	69,  // 163: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	67,  // 164: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 165: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 166: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 167: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 168: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 169: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 170: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	58,  // 171: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	63,  // 172: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	71,  // 173: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	73,  // 174: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	88,  // 175: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	75,  // 176: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	77,  // 177: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	84,  // 178: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	79,  // 179: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	81,  // 180: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	86,  // 181: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	90,  // 182: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	92,  // 183: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	94,  // 184: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	96,  // 185: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	98,  // 186: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	100, // 187: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	102, // 188: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	104, // 189: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	106, // 190: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	108, // 191: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	112, // 192: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	114, // 193: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	116, // 194: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	118, // 195: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	120, // 196: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	122, // 197: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	124, // 198: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	126, // 199: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	129, // 200: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	131, // 201: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	133, // 202: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	135, // 203: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	137, // 204: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	139, // 205: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	141, // 206: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	143, // 207: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	145, // 208: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	147, // 209: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	149, // 210: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	151, // 211: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 212: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 213: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 214: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 215: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 216: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 217: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 218: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 219: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	154, // 220: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	168, // 221: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	158, // 222: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	165, // 223: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	160, // 224: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	162, // 225: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	170, // 226: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	70,  // 227: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	68,  // 228: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 229: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 230: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 231: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 232: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 233: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 234: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	59,  // 235: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	64,  // 236: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	72,  // 237: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	74,  // 238: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	89,  // 239: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	76,  // 240: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	78,  // 241: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	85,  // 242: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	80,  // 243: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	82,  // 244: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	87,  // 245: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	91,  // 246: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	93,  // 247: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	95,  // 248: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	97,  // 249: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	99,  // 250: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	101, // 251: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	103, // 252: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	105, // 253: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	107, // 254: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	109, // 255: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	113, // 256: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	115, // 257: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	117, // 258: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	119, // 259: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	121, // 260: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	123, // 261: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	125, // 262: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	127, // 263: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	130, // 264: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	132, // 265: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	134, // 266: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	136, // 267: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	138, // 268: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	140, // 269: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	142, // 270: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	144, // 271: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	146, // 272: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	148, // 273: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	150, // 274: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	152, // 275: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 276: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 277: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 278: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 279: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 280: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 281: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 282: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 283: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	155, // 284: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	169, // 285: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	159, // 286: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	166, // 287: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	161, // 288: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	163, // 289: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	171, // 290: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	227, // [227:291] is the sub-list for method output_type
+	163, // [163:227] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -12567,7 +13273,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   163,
+			NumMessages:   174,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ func (osFS) Open(path string) (File, error)   { return openFile(path, 0) }
 func (osFS) Remove(path string) error         { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error      { return os.RemoveAll(path) }
 func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
+func (osFS) Link(from, to string) error       { return os.Link(from, to) }
 
 func (osFS) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)

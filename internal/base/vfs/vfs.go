@@ -22,6 +22,8 @@ type FS interface {
 	RemoveAll(path string) error
 	// Rename atomically replaces to with from.
 	Rename(from, to string) error
+	// Link gives a file a second name, which must be free.
+	Link(from, to string) error
 	// List returns the names in a folder, sorted.
 	List(dir string) ([]string, error)
 	// MkdirAll creates a folder and any missing parents. They are durable on return.

@@ -53,7 +53,7 @@ func (c Accept) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		a := c.Attempt
 		switch {
-		case d.Attempt != nil:
+		case d.Attempt != nil || d.Recovery != nil:
 			return ErrBusy
 		case a.Epoch <= d.Highest || !d.KeptBy(t.by) || d.Spec.ID != c.ID || a.To != t.by.Node:
 			return ErrStale

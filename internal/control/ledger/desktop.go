@@ -108,6 +108,9 @@ type Desktop struct {
 
 	Attempt *Attempt
 
+	// Recovery waits for the name's registrar. It is replaced, never changed.
+	Recovery *Recovery `cbor:",omitempty"`
+
 	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
 	Worth  float64
 	Valued time.Time

@@ -90,6 +90,8 @@ func (s *State) nextStep(d *Desktop, now time.Time) Step {
 	step := Step{Desktop: d}
 	switch {
 	case d.Attempt != nil || !s.burdensome(d):
+	case s.Orphaned(d):
+		step.Obstacle = "its site was lost, and this standby may be all that is left: see 'driftdesk desktop recover'"
 	case d.Presence == Away:
 		step.Due, step.Obstacle = s.rehousing(d)
 	case !s.Live(d.Host) || d.Revoked || !d.Started:

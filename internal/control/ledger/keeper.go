@@ -122,7 +122,7 @@ func (Shift) needs() int { return MendsSince }
 func (c Shift) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		d.Replicas = slices.DeleteFunc(d.Replicas, func(m cluster.Member) bool { return m.Node == t.by.Node })
-		if d.Attempt != nil || d.Term != c.Term || c.To == t.by.Node || len(t.holders(d)) == 0 {
+		if d.Attempt != nil || d.Term != c.Term || c.To == t.by.Node || len(t.holders(d)) == 0 || t.Orphaned(d) {
 			return ErrStale
 		}
 		_, err := t.rekeep(d, "", 0, func(n cluster.Node) bool { return n == c.To && t.storing(d.Spec, 0)(n) })

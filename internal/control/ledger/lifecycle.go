@@ -56,6 +56,9 @@ func (c Grant) apply(t *txn) error {
 	if t.LostSites[c.By] { // its names may have been handed over without this one
 		return ErrStale
 	}
+	if d := t.Desktop(c.Name); d.Spec.ID == c.ID && t.Orphaned(d) {
+		return t.edit(c.Name, func(d *Desktop) error { return t.recover(d, c.Epoch) })
+	}
 	claim, claimed := t.Claims[c.Name]
 	if claimed = claimed && claim.ID == c.ID; claimed {
 		t.countClaim(claim, -1)

@@ -82,13 +82,13 @@ func (c Keep) apply(t *txn) error {
 
 // change returns the node that is to keep the standby, as rekeep does.
 func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
-	if d.Presence == Resident || d.Attempt != nil {
+	if d.Presence == Resident || d.Attempt != nil || d.Recovery != nil {
 		return "", fmt.Errorf("desktop %s is %w at %s", c.Name, ErrBusy, t.Site)
 	}
 	if err := cmp.Or(t.Receives(c.On), d.learn(c.Sighting)); err != nil {
 		return "", err
 	}
-	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged {
+	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged || t.Orphaned(d) {
 		return "", ErrStale
 	}
 	d.Spec, d.Worth, d.Valued = c.Spec, c.Worth, t.now
@@ -103,7 +103,7 @@ type Discard struct {
 
 func (c Discard) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
-		if d.Presence != Away || d.Attempt != nil || d.Term != c.Term {
+		if d.Presence != Away || d.Attempt != nil || d.Term != c.Term || t.Orphaned(d) {
 			return ErrStale
 		}
 		d.vacate()

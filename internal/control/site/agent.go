@@ -109,7 +109,8 @@ type Agent struct {
 	orderRunner     *orderRunner
 	reaper          *reaper
 	vitals          *vitals
-	space           ledger.Space            // as last measured
+	space           ledger.Space // as last measured
+	standing        *standing
 	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
 
 	announceAlarm *loop.Alarm
@@ -143,6 +144,9 @@ func Open(cfg Config) (*Agent, error) {
 		}
 	}
 	var err error
+	if a.standing, err = newStanding(a); err != nil {
+		return nil, err
+	}
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
@@ -227,16 +231,21 @@ func (a *Agent) sendSite(site cluster.Site, turn int, msg any) {
 func (a *Agent) Receive(from cluster.Member, msg any) {
 	local := from.Node.Site() == a.site()
 	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) {
-		if _, raft := msg.(consensus.Raft); raft && local {
+		_, raft := msg.(consensus.Raft)
+		if _, lost := msg.(Lost); raft || !local && !lost {
 			a.Send(from.Node, Lost{})
 		}
 		return // but a census is answered, since that is how a lost node that restarts learns its fate
 	}
 	switch msg := msg.(type) {
 	case Lost:
-		if local && a.joined != 0 {
+		if !local {
+			a.standing.siteLost(from.Node)
+		} else if a.joined != 0 {
 			a.quit(ErrLost)
 		}
+	case NotLost:
+		a.standing.answered(msg.Nonce)
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
 		if local {
 			a.survey(from)
@@ -265,6 +274,12 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.voted(from, msg)
 	case handoff.Message:
 		a.attempted(from, msg)
+	case AmILost:
+		a.Send(from.Node, NotLost(msg))
+	case Checkpoint:
+		if local {
+			a.checkpointCame(msg)
+		}
 	case Heartbeat:
 		a.failureDetector.heard(from.Node, msg)
 	case health.Ping, health.Pong:
@@ -306,7 +321,7 @@ func (a *Agent) changed(names []string) {
 	case a.joined != 0 && joined != a.joined:
 		a.quit(errors.New("another daemon has joined the site under this node's name"))
 		return
-	case joined == 0:
+	case joined == 0 || a.standing.lost:
 		return
 	case a.joined == 0:
 		a.joined = joined
@@ -333,6 +348,12 @@ func (a *Agent) changed(names []string) {
 }
 
 func (a *Agent) quit(err error) {
+	a.halt()
+	a.cfg.Failed(err)
+}
+
+// halt ends the node's desktops, and its part in its site.
+func (a *Agent) halt() {
 	a.joined = 0
 	for _, m := range a.cfg.Adopted {
 		m.Kill()
@@ -344,11 +365,13 @@ func (a *Agent) quit(err error) {
 			}
 		}
 	}
-	a.cfg.Failed(err)
 }
 
 // leased passes the node's lease on to the desktops that the ledger lets it run (L1).
 func (a *Agent) leased(until clock.Time) {
+	if !a.standing.allows(until) {
+		return
+	}
 	a.lease = until
 	if a.joined == 0 {
 		a.ledger.Join()

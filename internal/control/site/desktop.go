@@ -41,9 +41,10 @@ type desktop struct {
 	boot
 	stall
 	room
-	disk      diskQueue
-	departure *Departure
-	arrival   *arrival
+	disk        diskQueue
+	departure   *Departure
+	checkpoints checkpoints
+	arrival     *arrival
 
 	enlisted    bool // among the agent's lessees
 	proposing   bool // a command of propose is in flight, or has just been refused
@@ -68,11 +69,14 @@ func (d *desktop) reconcile() {
 		return
 	}
 	for d.reconciling = true; d.again; {
+		was := d.record
 		d.again, d.record = false, d.ledger.Desktop(d.name)
+		d.noteDeparture(was)
 		d.syncDeparture()
 		d.syncArrival()
 		d.syncMachine()
 		d.syncReplica()
+		d.syncCheckpoint()
 		d.syncWriter()
 		d.syncBoot()
 		d.syncDisk()
@@ -137,9 +141,10 @@ func (d *desktop) syncReplica() {
 	case d.replica.Damaged() && wanted && !d.unlisted: // even if it is not listed, since a listing may be on its way
 		r := d.replica
 		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
+	case d.checkpoints.busy:
 	case d.replica.Damaged() || (!wanted || d.replicaID != rec.Spec.ID) && d.retiring == nil:
 		r, dir := d.replica, d.Dir(d.name, d.replicaID)
-		d.replica, d.unlisted, d.removing[dir] = nil, false, true
+		d.replica, d.unlisted, d.checkpoints, d.removing[dir] = nil, false, checkpoints{}, true
 		d.again = true
 		r.Close(func() { d.remove(d.name, dir) })
 	}

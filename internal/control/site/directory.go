@@ -7,8 +7,11 @@ import (
 
 // The directory's messages. Any node answers for its site.
 type (
-	// Claim asks a name's registrar for it.
-	Claim struct{ Name, ID string }
+	// Claim asks a name's registrar for it. To recover the desktop that has it, Lost is the last epoch that is known of that.
+	Claim struct {
+		Name, ID string
+		Lost     cluster.Epoch `cbor:",omitempty"`
+	}
 
 	// Taken refuses it.
 	Taken struct{ Claim }
@@ -26,7 +29,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case Claim:
 		a.claimed(from, msg)
 	case Taken:
-		if claim, ok := a.ledger.Claims[msg.Name]; ok && claim.ID == msg.ID && a.tasks[msg.Name] != nil {
+		if claim, ok := a.claim(msg.Name); ok && claim.ID == msg.ID && a.tasks[msg.Name] != nil {
 			a.tasks[msg.Name].propose(ledger.Grant{Name: msg.Name, ID: msg.ID})
 		}
 	case Notice:
@@ -69,9 +72,23 @@ func (a *Agent) claimed(from cluster.Node, c Claim) {
 	if !a.ledger.Grants(c.Name) {
 		return
 	}
-	proposeOnce(a, ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, func(err error) {
+	answer := func(err error) {
 		if rec := a.ledger.Desktop(c.Name); err == nil && (rec.Spec.ID != c.ID || rec.Site != from.Site() || rec.Presence == ledger.Deleted) {
 			a.Send(from, Taken{c})
 		}
-	})
+	}
+	if c.Lost != 0 {
+		proposeOnce(a, ledger.Reregister{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID, Site: from.Site(), Epoch: c.Lost}}, answer)
+	} else {
+		proposeOnce(a, ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, answer)
+	}
+}
+
+// claim returns what this site asks of a name's registrar, if anything.
+func (a *Agent) claim(name string) (Claim, bool) {
+	if rec := a.ledger.Desktop(name); rec.Recovery != nil {
+		return Claim{name, rec.Spec.ID, rec.Epoch}, true
+	}
+	claim, ok := a.ledger.Claims[name]
+	return Claim{Name: name, ID: claim.ID}, ok
 }

@@ -105,7 +105,7 @@ func (a *Agent) Feed(name string, term store.Term, blocks []store.Block, done fu
 // Standby returns the replica that this node keeps in the given term of the ledger, if it is ready to be fed.
 func (a *Agent) Standby(name string, term store.Term) *replica.Replica {
 	d := a.desktops[name]
-	if d == nil || !d.record.KeptBy(a.cfg.Self) || d.record.Term != term || d.arrived() || d.writer() == nil {
+	if d == nil || !d.record.KeptBy(a.cfg.Self) || d.record.Term != term || d.arrived() || d.writer() == nil || a.ledger.Orphaned(d.record) {
 		return nil
 	}
 	return d.replica

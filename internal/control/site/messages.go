@@ -29,9 +29,11 @@ var Messages = wire.NewUnion(map[byte]any{
 	70: Paused{}, 71: PausedHeard{},
 
 	80: Purge{}, 81: Purged{},
+
+	90: Checkpoint{}, 91: AmILost{}, 92: NotLost{},
 })
 
-// Lost tells a node that an operator has declared it lost. It may have left the ledger before that entry reached it.
+// Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.
 type Lost struct{}
 
 // Lane returns how one of Messages travels. Within a site, Relayed is Datagram.
@@ -42,7 +44,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
 		return wan.Control
-	case replica.Message:
+	case replica.Message, Checkpoint:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed:
 		return wan.Relayed

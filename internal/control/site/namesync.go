@@ -82,7 +82,7 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	}
 	m.hearOfLosses(from.Site(), q.Lost)
 	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost()}}
-	if q.View == answer.View {
+	if q.View == answer.View && !m.ledger.Settling() {
 		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll)
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile

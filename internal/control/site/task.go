@@ -34,7 +34,7 @@ type task struct {
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if _, claimed := a.ledger.Claims[name]; !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell) == 0 {
+	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell) == 0 {
 		delete(a.tasks, name)
 		return
 	}
@@ -71,8 +71,8 @@ func (e *task) run() {
 	for _, site := range rec.Tell {
 		e.sendSite(site, e.turn, Notice{rec.Sighting()})
 	}
-	if claim, ok := e.ledger.Claims[e.name]; ok {
-		e.sendSite(e.ledger.Registrar(e.name), e.turn, Claim{Name: e.name, ID: claim.ID})
+	if claim, ok := e.claim(e.name); ok {
+		e.sendSite(e.ledger.Registrar(e.name), e.turn, claim)
 	}
 	e.alarm.In(backOff(e.now().Sub(e.since)))
 }

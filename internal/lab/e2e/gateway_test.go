@@ -288,7 +288,7 @@ func TestConnectionsThroughGateways(t *testing.T) {
 		}{
 			{time.Hour, func() { w.must("token", "revoke", "carol") }, pki.ErrRevoked},
 			{5 * time.Second, func() {}, pki.ErrExpired},
-			{time.Hour, func() { assign(d, "dave") }, pki.ErrRevoked}, // of which only the host knows
+			{time.Hour, func() { assign(d, "dave") }, gateway.ErrRevoked}, // of which only the host knows
 		} {
 			settings, _, err := w.api.NewUserToken(w.soon(), "carol", c.life)
 			require.NoError(w.t, err)

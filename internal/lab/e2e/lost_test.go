@@ -2,11 +2,17 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
@@ -35,5 +41,83 @@ func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
 		got[d.GetName()] = d.GetStandbySites()
 	}
 	require.Equal(t, want, got)
-	require.Regexp(t, `(?s)d0 +south .*d8 +south +\d+ +north.*visitor`, w.must("site", "declare-lost", "south", "--yes"))
+	require.Regexp(t, `(?s)d0 +- +south .*d8 +- +south +north.*visitor`, w.must("site", "declare-lost", "south", "--yes"))
+}
+
+// checkpointed waits until each node of the site has kept a checkpoint of the desktop that is no older than the given time.
+func (d *desktop) checkpointed(site cluster.Site, since time.Time) {
+	d.t.Helper()
+	for _, node := range d.Nodes(site) {
+		d.eventually(func(c *assert.CollectT) {
+			kept, err := d.Client(node).ListCheckpoints(d.soon(), &apiv1.ListCheckpointsRequest{Names: []string{d.name}})
+			require.NoError(c, err)
+			require.Len(c, kept.GetCheckpoints(), 1)
+			require.False(c, kept.GetCheckpoints()[0].GetAsOf().AsTime().Before(since))
+		})
+	}
+}
+
+func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
+	w := onLoopback(t)
+	require.Contains(t, w.fails(refused, "desktop", "recover"), "no site has been declared lost")
+	alice := w.idle("alice").open(baseImage(baseKey))
+	w.must("desktop", "assign", "alice", "--user", "ann")
+	user, _ := w.issue("ann", desk)
+	alice.scribble()
+	left, began := slices.Clone(alice.want), time.Now()
+	w.must("site", "uplink", "north", "--copy-ahead=false")
+	move(alice.desktop, south)
+	alice.checkpointed(north, began)
+	alice.scribble()
+	require.Regexp(t, `north +north/\d .*\d+s`, w.must("desktop", "standbys", "alice"))
+	seen := alice.revision()
+	move(w.idle("leaver"), south)
+	w.must("image", "push", "base", "--site", "south")
+	w.must("desktop", "create", "native", "--image", "base", "--site", "south", "--memory", "1MiB", "--workload", "off")
+	w.whole()
+
+	wake := w.hit(w.Pause, w.Nodes(south)...)
+	require.Contains(t, w.fails(refused, "desktop", "recover", "--site", "south"), "has not been declared lost")
+	w.must("site", "declare-lost", "south", "--yes")
+	w.alarm(north, "lost with their site.*alice and leaver")
+	require.Regexp(t, `(?s)alice +ann +south +north +north/\d .*native.*no checkpoint.*2 of 3 can be recovered.*Nothing has changed`, w.must("desktop", "recover"))
+	create := func(name string) []string {
+		return []string{"desktop", "create", name, "--image", "base", "--site", "north", "--memory", "1MiB", "--workload", "off"}
+	}
+	require.Contains(t, w.fails(refused, create("leaver")...), "see 'driftdesk desktop recover leaver'")
+	w.must(create("native")...)
+
+	// The first choice of node has lost its checkpoint's files.
+	plan := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice")
+	first := cluster.Node(plan.GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetNode())
+	segments, _ := filepath.Glob(filepath.Join(w.nodes[first].DataDir, "desktops", "alice.*", "checkpoints", "*", "*.seg"))
+	require.NoError(t, os.Remove(segments[0]))
+	require.Regexp(t, "alice +running +north/", w.must("desktop", "recover", "alice", "--yes"))
+	require.NotEqual(t, string(first), alice.show().GetHost())
+	require.Greater(t, alice.show().GetEpoch(), plan.GetRecoveries()[0].GetLost().GetEpoch())
+	alice = alice.desktop.open(left)
+	alice.compare()
+	alice.stall("its site was lost")
+	alice.refusesAll(seen)
+	user.through(desk).must("desktop", "show", "alice")
+	require.Contains(t, w.fails(refused, "desktop", "recover", "alice", "--yes"), "no lost desktop is named")
+
+	require.Regexp(t, "leaver +discarded", w.must("desktop", "recover", "leaver", "--discard", "--yes"))
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, w.Nodes(south), w.having("leaver")) })
+	w.must(create("leaver")...)
+	require.Contains(t, w.must("desktop", "recover"), "No lost desktop is left")
+	move(alice.desktop, west)
+	alice.compare()
+
+	wake()
+	w.eventually(func(c *assert.CollectT) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		require.Len(c, w.exits, 3)
+		for node, err := range w.exits {
+			assert.ErrorContains(t, err, "declared this node's site lost")
+			delete(w.exits, node)
+		}
+	})
+	require.Subset(t, w.having("alice"), w.Nodes(south))
 }

@@ -57,7 +57,7 @@ func (w *world) finish() {
 	spoke, last := w.now, packet{}
 	defer w.net.listen(func(p packet) bool {
 		switch p.msg.(type) {
-		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong:
+		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, site.Lost:
 		default:
 			spoke, last = w.now, p
 		}

@@ -56,6 +56,9 @@ type (
 
 		// Seal makes this an attempt's last delta.
 		Seal *Seal `cbor:",omitempty"`
+
+		// Checkpoint says that the disk is now one that the desktop had, so that the standby should keep it.
+		Checkpoint *ledger.Checkpoint `cbor:",omitempty"`
 	}
 
 	// Bye ends a session. It is answered with Farewell.

@@ -87,6 +87,9 @@ func (in *intake) apply(ctx context.Context, st protocol.Step) error {
 			return err
 		}
 	}
+	if st.Checkpoint != nil {
+		in.Site.Do(func() { in.Site.Agent.KeepCheckpoint(in.name, in.term, *st.Checkpoint) })
+	}
 	var settled <-chan bool
 	var err error
 	if st.Seal != nil {

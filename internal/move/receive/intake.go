@@ -124,7 +124,8 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 	if h.Worth < ledger.Coming {
 		var live bool
 		in.Site.Do(func() {
-			live = in.Site.Agent.State().Live(record.Host) && in.Site.Agent.State().Receives(record.Host.Node) == nil
+			state := in.Site.Agent.State()
+			live = state.Live(record.Host) && state.Receives(record.Host.Node) == nil && !state.Orphaned(record)
 		})
 		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
 			return record, nil

@@ -6,16 +6,21 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const (
 	checkQuotaEvery = 10 * time.Second
+	maxSearches     = 64
 
 	// A new standby displaces only those of less than this part of its worth. Equals would displace each other for ever.
 	displaces = 0.9
@@ -42,7 +47,7 @@ func (s *Shelf) keepToQuota(ctx context.Context) {
 			continue
 		}
 		rooms := s.rooms(ctx)
-		for _, h := range excess {
+		for _, h := range s.replaceable(ctx, excess) {
 			d := h.record
 			if to := roomiest(rooms, d); rooms[to] > h.bytes && s.cfg.Site.Apply(ctx, ledger.Shift{Name: d.Name, Term: d.Term, To: to}) == nil {
 				s.cfg.Log.Info("passing a standby to another node, to stay within the quota", "desktop", d.Name, "to", to, "bytes", h.bytes)
@@ -53,6 +58,28 @@ func (s *Shelf) keepToQuota(ctx context.Context) {
 			_ = s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) // or it is still over the quota at the next check
 		}
 	}
+}
+
+// replaceable returns the standbys whose desktops can be found. Any other may be the last copy of one whose site has been lost (R2).
+func (s *Shelf) replaceable(ctx context.Context, holdings []holding) []holding {
+	found := make([]bool, len(holdings))
+	var searches errgroup.Group
+	searches.SetLimit(maxSearches)
+	for i, h := range holdings {
+		searches.Go(func() error {
+			_, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(cluster.Node, error)) { s.cfg.Site.Agent.Find(h.record.Name, done) })
+			found[i] = err == nil
+			return nil
+		})
+	}
+	_ = searches.Wait()
+	var replaceable []holding
+	for i, h := range holdings {
+		if found[i] {
+			replaceable = append(replaceable, h)
+		}
+	}
+	return replaceable
 }
 
 // rooms returns the unused quota of the site's other nodes, of those that answer and take new copies.
@@ -127,7 +154,11 @@ func (s *Shelf) holdings() []holding {
 		agent := s.cfg.Site.Agent
 		for _, d := range agent.State().Desktops {
 			if d.Presence == ledger.Away && slices.Contains(d.Copies(), agent.Self().Node) {
-				holdings, dirs = append(holdings, holding{record: d, worth: d.WorthAt(time.Now())}), append(dirs, agent.Dir(d.Name, d.Spec.ID))
+				h := holding{record: d, worth: d.WorthAt(time.Now())}
+				if agent.State().Orphaned(d) { // so that others go in its place
+					h.worth = ledger.Coming
+				}
+				holdings, dirs = append(holdings, h), append(dirs, agent.Dir(d.Name, d.Spec.ID))
 			}
 		}
 	})
@@ -142,7 +173,7 @@ func sizeOf(dir string) (bytes int64) {
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
-				bytes += info.Size()
+				bytes += info.Size() / max(int64(info.Sys().(*syscall.Stat_t).Nlink), 1) // a checkpoint shares its replica's files
 			}
 		}
 		return nil

@@ -37,6 +37,16 @@ func OpenSealed(fs vfs.FS, path string) (*Log, error) {
 	return l, nil
 }
 
+// OpenPrefix opens a log that may still be growing, and visits its records up to end, which must be durable. It writes nothing.
+func OpenPrefix(fs vfs.FS, path string, end int64, visit func(Record) error) (*Log, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{fs: fs, path: path, file: file, end: Start, size: end, refusal: errSealed}
+	return l.opened(l.replay(end, visit))
+}
+
 // Create makes a log that holds the given heads, in place of any file at path.
 // It is atomic and durable.
 func Create(fs vfs.FS, path string, heads ...[]byte) (*Log, error) {

@@ -37,17 +37,8 @@ func (s *Store) load() error {
 		}
 		found = []span{{firstSegment, firstSegment}}
 	}
-	spans, covered, err := widest(found)
+	covered, err := s.loadSegments(found, record.Open)
 	if err != nil {
-		return err
-	}
-	newest := spans[len(spans)-1]
-	for _, sealed := range spans[:len(spans)-1] {
-		if err := s.loadSealed(sealed, newest.last); err != nil {
-			return err
-		}
-	}
-	if err := s.loadNewest(newest); err != nil {
 		return err
 	}
 	// What a rewrite has left can go, now that opening the newest log has synced the folder.
@@ -56,6 +47,24 @@ func (s *Store) load() error {
 		err = errors.Join(err, s.fs.Remove(old.path(s.dir)))
 	}
 	return err
+}
+
+// An opener opens the newest segment's log, and visits its records.
+type opener func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error)
+
+// loadSegments reads the segments that make up the store, and returns those that a rewrite has replaced.
+func (s *Store) loadSegments(found []span, open opener) (covered []span, _ error) {
+	spans, covered, err := widest(found)
+	if err != nil {
+		return nil, err
+	}
+	newest := spans[len(spans)-1]
+	for _, sealed := range spans[:len(spans)-1] {
+		if err := s.loadSealed(sealed, newest.last); err != nil {
+			return nil, err
+		}
+	}
+	return covered, s.loadNewest(newest, open)
 }
 
 func (s *Store) loadSealed(name span, newest segmentID) (err error) {
@@ -76,9 +85,9 @@ func (s *Store) loadSealed(name span, newest segmentID) (err error) {
 	return err
 }
 
-func (s *Store) loadNewest(name span) (err error) {
+func (s *Store) loadNewest(name span, open opener) (err error) {
 	seg := s.newSegment(name)
-	seg.Log, err = record.Open(s.fs, name.path(s.dir), func(r record.Record) error {
+	seg.Log, err = open(s.fs, name.path(s.dir), func(r record.Record) error {
 		h, err := decodeHead(seg.serial, r)
 		if err == nil {
 			err = s.check(h, name.last)

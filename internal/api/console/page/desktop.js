@@ -22,14 +22,14 @@ function standbyState(s) {
 /** @param {Standby} s */
 function standbyRow(s) {
   return row({ 'data-key': s.site, title: s.error }, s.site, standbyState(s), s.keeper ?? muted('–'),
-    s.compared ? bytes(s.bytesBehind) : muted('–'), muted(s.compared ? ago(s.compared) : '–'))
+    s.compared ? bytes(s.bytesBehind) : muted('–'), muted(s.compared ? ago(s.compared) : '–'), muted(s.diskAsOf ? ago(s.diskAsOf) : '–'))
 }
 
 /** @param {string} name */
 function standbys(name) {
   const answer = poll('ListStandbys', { name }, 2000), list = answer.value?.standbys
   return card('Standbys', muted('A move to one sends only what has changed'), h('div', { id: 'standbys' }, staleness(answer),
-    list ? table(['Site', 'State', 'Keeper', '#Behind by', '#Compared'], list.map(standbyRow)) : !answer.error && empty(answer.value ? 'No other site has a copy.' : 'Asking the sites…')))
+    list ? table(['Site', 'State', 'Keeper', '#Behind by', '#Compared', '#Checkpoint'], list.map(standbyRow)) : !answer.error && empty(answer.value ? 'No other site has a copy.' : 'Asking the sites…')))
 }
 
 /** @param {Desktop} d */

@@ -62,7 +62,7 @@ interface DesktopSummary {
   memoryBytes?: Uint64, standbySites?: string[], move?: Move, degraded?: boolean, pinned?: boolean, deletion?: Deletion
 }
 
-interface Standby { site: string, error?: string, keeper?: string, refreshed?: boolean, bytesBehind?: Uint64, compared?: Timestamp, obstacle?: string }
+interface Standby { site: string, error?: string, keeper?: string, refreshed?: boolean, bytesBehind?: Uint64, compared?: Timestamp, diskAsOf?: Timestamp, obstacle?: string }
 
 interface SiteSkew { site: string, named?: boolean, desktops?: number, lacks?: { layer: string, nodes: string[], wholeSite?: boolean }[] }
 

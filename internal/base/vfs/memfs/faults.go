@@ -19,6 +19,7 @@ const (
 	OpOpen     Op = "open"
 	OpRemove   Op = "remove" // Remove and RemoveAll
 	OpRename   Op = "rename"
+	OpLink     Op = "link"
 	OpList     Op = "list"
 	OpMkdir    Op = "mkdir"
 	OpSyncDir  Op = "syncdir"

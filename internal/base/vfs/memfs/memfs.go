@@ -146,6 +146,25 @@ func (m *FS) Rename(from, to string) error {
 	})
 }
 
+// Link implements vfs.FS.
+func (m *FS) Link(from, to string) error {
+	return m.do(OpLink, from, func() error {
+		source, err := m.existing(from)
+		if err != nil {
+			return err
+		}
+		target, err := m.locate(to)
+		if err != nil {
+			return err
+		}
+		if target.inode() != nil {
+			return syscall.EEXIST
+		}
+		m.move(move{inode: source.inode(), to: target})
+		return nil
+	})
+}
+
 // List implements vfs.FS.
 func (m *FS) List(dir string) (names []string, err error) {
 	err = m.do(OpList, dir, func() error {

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+func (s *server) lostSites() (lost []cluster.Site) {
+	s.Site.Do(func() { lost = s.Site.Agent.State().Lost() })
+	return lost
+}
+
+func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktopsRequest) (*apiv1.ListLostDesktopsResponse, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	lost := s.lostSites()
+	answer := &apiv1.ListLostDesktopsResponse{LostSites: texts(lost)}
+	if site := cluster.Site(q.GetSite()); slices.Contains(lost, site) {
+		lost = []cluster.Site{site}
+	} else if site != "" {
+		_, err := parseSite(s.Roster, q.GetSite())
+		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: see 'driftdesk site declare-lost %[1]s'", site))
+	}
+	if len(lost) > 0 {
+		known := s.sightingsAt(ctx, lost, nil)
+		answer.Desktops, answer.UnreachableSites = known.lostDesktops(), known.unreachable
+	}
+	return answer, nil
+}
+
+// errIfRecoverable refuses a new desktop the name of a lost one that has a standby, which it would displace (R2).
+// Only a name that its registrar has at a lost site costs a question to every site.
+func (s *server) errIfRecoverable(ctx context.Context, name string) error {
+	lost := s.lostSites()
+	if len(lost) == 0 {
+		return nil
+	}
+	var registrar cluster.Site
+	s.Site.Do(func() { registrar = s.Site.Agent.State().Registrar(name) })
+	answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(registrar), Names: []string{name}})
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // the release before keeps no lost desktop's name
+		return err
+	}
+	if !slices.ContainsFunc(answer.GetSightings(), func(seen *apiv1.Sighting) bool {
+		return !seen.GetErased() && slices.Contains(lost, cluster.Site(seen.GetDesktop().GetSite()))
+	}) {
+		return nil
+	}
+	known := s.sightingsAt(ctx, lost, []string{name})
+	switch d := known.lostDesktops(); {
+	case len(d) > 0 && len(d[0].GetStandbySites()) > 0:
+		return errorf(connect.CodeAlreadyExists, "the name is taken: desktop %s was lost with site %s, and has a standby at %s: see 'driftdesk desktop recover %[1]s'",
+			name, d[0].GetSite(), enumerate(d[0].GetStandbySites()))
+	case len(d) > 0 && len(known.unreachable) > 0:
+		return unavailable("desktop %s was lost with site %s, and %s, which did not answer, may have its last copy", name, d[0].GetSite(), enumerate(known.unreachable))
+	}
+	return nil
+}
+
+// RecoverDesktop goes to a node that has the checkpoint, and to the next that has the same if that one's is unsound or it is away.
+// The name's registrar grants only one of the recoveries that this may leave under way (R3).
+func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (answer *apiv1.RecoverDesktopResponse, err error) {
+	d := q.GetDesktop()
+	if err := cmp.Or(checkName("desktop", d.GetName()), checkName("site", d.GetSite())); err != nil {
+		return nil, err
+	}
+	switch {
+	case q.GetDiscard() && len(d.GetStandbySites()) == 0:
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
+	case q.GetDiscard() && slices.Contains(d.GetStandbySites(), string(s.self.Site())):
+		return new(apiv1.RecoverDesktopResponse), s.discard(ctx, d)
+	case q.GetDiscard():
+		site, err := s.chooseSite(d.GetStandbySites()[0])
+		if err != nil {
+			return nil, err
+		}
+		return atSite(ctx, s, site, noHedge, peer.RecoverDesktop, q)
+	case len(d.GetCheckpoints()) == 0:
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
+	}
+	best := d.GetCheckpoints()[0]
+	for _, c := range d.GetCheckpoints() {
+		if c.GetRoot() != best.GetRoot() {
+			continue
+		}
+		if node := cluster.Node(c.GetNode()); node == s.self {
+			answer, err = s.recoverHere(ctx, d, c)
+		} else {
+			one := proto.CloneOf(q)
+			one.Desktop.Checkpoints = []*apiv1.Checkpoint{c}
+			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
+		}
+		if code := connect.CodeOf(coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
+			break
+		}
+	}
+	return answer, err
+}
+
+func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint) (*apiv1.RecoverDesktopResponse, error) {
+	root, err := page.ParseHash(c.GetRoot())
+	if err != nil {
+		return nil, invalid("the checkpoint's root: %.200s", err.Error())
+	}
+	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
+		if err := s.commit(ctx, ledger.Adopt{Sighting: sightingOf(lost)}); err != nil {
+			return ledger.Recover{}, err
+		}
+		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {
+			s.Site.Agent.RollBack(lost.GetName(), lost.GetId(), root, done)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if d.Presence != ledger.Resident || d.Spec.ID != lost.GetId() {
+		return nil, errDecided(d.Name)
+	}
+	if d.Host.Node != s.self { // which alone knows how its boot goes
+		answer, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name})
+		return &apiv1.RecoverDesktopResponse{Desktop: answer.GetDesktop()}, err
+	}
+	desktop, err := s.booted(ctx, d.Name)
+	return &apiv1.RecoverDesktopResponse{Desktop: desktop}, err
+}
+
+func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
+	d, err := s.decide(ctx, lost, true, func() (ledger.Recover, error) {
+		return ledger.Recover{Sighting: sightingOf(lost), Recovery: ledger.Recovery{Discard: true}}, nil
+	})
+	if err == nil && d.Presence != ledger.Deleted {
+		err = errDecided(d.Name)
+	}
+	return err
+}
+
+func errDecided(name string) error {
+	return errorf(connect.CodeFailedPrecondition, "desktop %s is no longer lost: it has moved on, or another order has recovered or discarded it", name)
+}
+
+// decide records the command that prepare returns, unless a repeat of the call has. It returns the record
+// once the name's registrar has answered, and the other sites have had a while to hear of the outcome.
+func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bool, prepare func() (ledger.Recover, error)) (d *ledger.Desktop, _ error) {
+	name := lost.GetName()
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if d = s.Site.Record(name); d.Recovery != nil && d.Recovery.Discard != discard {
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, either(discard, "recovered", "discarded"))
+	} else if d.Recovery == nil && d.Presence == ledger.Away {
+		c, err := prepare()
+		for _, site := range s.Roster.Sites() {
+			if slices.Contains(lost.GetStandbySites(), string(site)) {
+				c.Recovery.Standbys = append(c.Recovery.Standbys, site)
+			}
+		}
+		if err == nil {
+			err = s.apply(ctx, c, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	began := time.Now()
+	err := s.until(ctx, name, func() (bool, error) {
+		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
+			return false, passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss: see 'driftdesk status'",
+				name, either(discard, "discarded", "recovered")))
+		}
+		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > eraseWithin), nil
+	})
+	return d, err
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+)
+
+// recoverAtOnce bounds the desktops that are being rolled back and booted.
+const recoverAtOnce = 16
+
+func newDesktopRecoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover [NAME...]",
+		Short: "Boot a lost site's desktops from their standbys at other sites",
+		Long: `Boot the desktops of sites that were declared lost, each from the latest checkpoint that a standby has of its disk.
+
+A desktop loses its memory, and all that it wrote after the checkpoint. Its disk is as a power cut would have left it then.
+Without --yes, the command only says how far each would go back. Without names, it takes them all.`,
+		Example: `  driftdesk desktop recover --site harbor
+  driftdesk desktop recover --site harbor --yes
+  driftdesk desktop recover alice --discard --yes`,
+	}
+	site := cmd.Flags().String("site", "", "only the desktops that were lost with this `SITE`")
+	from := cmd.Flags().String("from", "", "use only the checkpoints at this `SITE` or node, even if others are later")
+	discard := cmd.Flags().Bool("discard", false, "erase the named desktops' standbys instead, and free their names")
+	cmd.MarkFlagsMutuallyExclusive("from", "discard")
+	yes, output := yesFlag(cmd), jsonFlag(cmd)
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, names []string) error {
+		if *discard && len(names) == 0 {
+			return exitf(exitUsage, "--discard needs the names of the desktops")
+		}
+		list, err := api.ListLostDesktops(cmd.Context(), &apiv1.ListLostDesktopsRequest{Site: *site})
+		if err != nil {
+			return err
+		}
+		lost, err := chooseLost(list, names, *from)
+		if err != nil {
+			return err
+		}
+		result := &apiv1.Recoveries{UnreachableSites: list.GetUnreachableSites()}
+		for _, d := range lost {
+			result.Recoveries = append(result.Recoveries, &apiv1.Recoveries_Recovery{Lost: d})
+		}
+		if silent := incomplete(list.GetUnreachableSites()); !*yes {
+			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }), silent)
+		} else if silent != nil {
+			return fmt.Errorf("nothing has changed, since later copies may be missing: %w", silent)
+		}
+		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard)
+		if err := output(result, func(w io.Writer) { printRecoveries(w, result.GetRecoveries()) }); err != nil || failed == 0 {
+			return err
+		}
+		return fmt.Errorf("%d of %d desktops were not %s", failed, len(lost), either(*discard, "discarded", "recovered"))
+	})
+}
+
+// chooseLost returns the named desktops, or all, with only the checkpoints that are at the given site or node.
+func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from string) ([]*apiv1.LostDesktop, error) {
+	if len(list.GetLostSites()) == 0 {
+		return nil, exitf(exitRefused, "no site has been declared lost: see 'driftdesk site declare-lost'")
+	}
+	lost := slices.DeleteFunc(list.GetDesktops(), func(d *apiv1.LostDesktop) bool { return len(names) > 0 && !slices.Contains(names, d.GetName()) })
+	for _, name := range names {
+		if !slices.ContainsFunc(lost, func(d *apiv1.LostDesktop) bool { return d.GetName() == name }) {
+			return nil, cmp.Or(incomplete(list.GetUnreachableSites()), exitf(exitRefused, "no lost desktop is named %q: 'driftdesk desktop recover' lists them", name))
+		}
+	}
+	for _, d := range lost {
+		d.Checkpoints = slices.DeleteFunc(d.Checkpoints, func(c *apiv1.Checkpoint) bool {
+			return from != "" && from != c.GetNode() && cluster.Site(from) != cluster.Node(c.GetNode()).Site()
+		})
+	}
+	return lost, nil
+}
+
+func recoverAll(ctx context.Context, api *client.Client, all []*apiv1.Recoveries_Recovery, discard bool) (failed int) {
+	var calls errgroup.Group
+	calls.SetLimit(recoverAtOnce)
+	for _, r := range all {
+		calls.Go(func() error {
+			answer, err := api.RecoverDesktop(ctx, &apiv1.RecoverDesktopRequest{Desktop: r.GetLost(), Discard: discard})
+			if r.Desktop, r.Discarded = answer.GetDesktop(), discard && err == nil; err != nil {
+				r.Error = client.Message(err)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // each has its own error
+	return len(slices.DeleteFunc(slices.Clone(all), func(r *apiv1.Recoveries_Recovery) bool { return r.GetError() == "" }))
+}
+
+func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
+	rows := [][]string{{"DESKTOP", "USER", "LOST WITH", "STANDBYS", "CHECKPOINT ON", "LOSES WRITES SINCE", "AGE"}}
+	for _, d := range desktops {
+		c, since := bestCheckpoint(d), "all: no checkpoint"
+		if c != nil {
+			since = show.Time(c.GetAsOf())
+		}
+		rows = append(rows, []string{d.GetName(), c.GetUser(), d.GetSite(), strings.Join(d.GetStandbySites(), " "), c.GetNode(), since, age(c.GetAsOf())})
+	}
+	show.Table(w, rows)
+}
+
+func bestCheckpoint(d *apiv1.LostDesktop) *apiv1.Checkpoint {
+	if len(d.GetCheckpoints()) == 0 {
+		return nil
+	}
+	return d.GetCheckpoints()[0]
+}
+
+// age is empty for a time that is not set.
+func age(t *timestamppb.Timestamp) string {
+	if t == nil {
+		return ""
+	}
+	return max(time.Since(t.AsTime()), 0).Round(time.Second).String()
+}
+
+func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
+	if len(lost) == 0 {
+		show.Line(w, "No lost desktop is left.")
+		return
+	}
+	printLostDesktops(w, lost)
+	able := slices.DeleteFunc(slices.Clone(lost), func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) == nil })
+	if show.Line(w, ""); discard {
+		show.Line(w, "Every standby of these would be erased, for good.")
+	} else {
+		show.Line(w, "%d of %d can be recovered. Each loses its memory, and what it wrote since the time shown.", len(able), len(lost))
+	}
+	show.Line(w, "Nothing has changed. Add --yes to go ahead.")
+}
+
+func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {
+	rows := [][]string{{"DESKTOP", "STATE", "HOST", "LOST WRITES SINCE", "NOTE"}}
+	for _, r := range all {
+		row := []string{r.GetLost().GetName(), either(r.GetDiscarded(), "discarded", "lost"), "", "", r.GetError()}
+		if d := r.GetDesktop(); d != nil {
+			row[1], row[2], row[3] = show.State(d.GetState()), d.GetHost(), show.Time(bestCheckpoint(r.GetLost()).GetAsOf())
+			if d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED {
+				row[4] = "it was stopped, or its host lacks the memory: see 'driftdesk desktop start'"
+			}
+		}
+		rows = append(rows, row)
+	}
+	show.Table(w, rows)
+}

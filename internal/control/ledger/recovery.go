@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// CheckpointsSince is the version from which a site keeps checkpoints, and can recover a desktop from one.
+const CheckpointsSince = 2
+
+// ErrNotLost refuses to recover a desktop that is not waiting for that.
+var ErrNotLost = errors.New("is not a lost desktop of which this site has a copy")
+
+// A Checkpoint describes a desktop at one moment, whose disk a standby's replicas have kept (R1). They keep this too, and the ledger does not.
+type Checkpoint struct {
+	Root    page.Hash // of the overlay
+	Epoch   cluster.Epoch
+	At      time.Time // by its host's clock
+	Stopped bool      `cbor:",omitempty"`
+	Commute Commute   `cbor:",omitzero"`
+	Access  Access    `cbor:",omitzero"`
+}
+
+// Checkpoint describes a resident whose overlay had the root at the given time.
+func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
+	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}}
+}
+
+// Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
+// Such a copy stays as it is until an operator decides (R2).
+func (s *State) Orphaned(d *Desktop) bool {
+	return s.Version >= CheckpointsSince && d.Presence == Away && len(d.Replicas) > 0 && (s.LostSites[d.Site] || d.Site == s.Site || d.Recovery != nil)
+}
+
+// A Recovery is an operator's decision about an orphaned standby. It takes effect once the name's registrar has granted it (R3).
+type Recovery struct {
+	Checkpoint Checkpoint     `cbor:",omitzero"`
+	Floor      store.Position `cbor:",omitzero"`  // at which the replicas held the checkpoint's disk
+	Standbys   []cluster.Site `cbor:",omitempty"` // the other sites that hold one
+	Discard    bool           `cbor:",omitempty"` // erases the desktop instead
+}
+
+// Adopt makes its proposer the keeper of an orphaned standby, so that it can put its checkpoint back. The sighting is the latest of the desktop.
+type Adopt struct{ Sighting }
+
+func (Adopt) needs() int { return CheckpointsSince }
+
+func (c Adopt) apply(t *txn) error {
+	return t.editOrphan(c.Sighting, func(d *Desktop) error {
+		i := indexOf(d.Replicas, t.by.Node)
+		if i < 0 {
+			return fmt.Errorf("desktop %s %w", c.Name, ErrNotLost)
+		}
+		if !d.KeptBy(t.by) {
+			d.Host, d.Replicas[i], d.Revoked = t.by, t.by, false
+			t.fenceKeeper(d)
+		}
+		return nil
+	})
+}
+
+func (t *txn) editOrphan(latest Sighting, change func(*Desktop) error) error {
+	return t.edit(latest.Name, func(d *Desktop) error {
+		switch {
+		case d.Attempt != nil || d.Recovery != nil:
+			return fmt.Errorf("desktop %s is %w", d.Name, ErrBusy)
+		case d.Spec.ID != latest.ID || d.learn(latest) != nil || !t.Orphaned(d):
+			return fmt.Errorf("desktop %s %w", d.Name, ErrNotLost)
+		}
+		return change(d)
+	})
+}
+
+// Recover records a recovery, and has the site claim the name. Unless it discards the desktop, it is
+// the word of the keeper in Term that Replicas, the keeper first, hold the checkpoint's disk.
+type Recover struct {
+	Sighting
+	Recovery Recovery
+	Term     store.Term
+	Replicas []cluster.Member
+}
+
+func (Recover) needs() int { return CheckpointsSince }
+
+func (c Recover) apply(t *txn) error {
+	return t.editOrphan(c.Sighting, func(d *Desktop) error {
+		if d.Recovery = &c.Recovery; c.Recovery.Discard {
+			return nil
+		}
+		strange := func(m cluster.Member) bool { return !t.Live(m) || !slices.Contains(d.Replicas, m) }
+		if !d.KeptBy(t.by) || d.Term != c.Term || len(c.Replicas) < 2 || slices.ContainsFunc(c.Replicas, strange) {
+			return ErrStale
+		}
+		d.Replicas = c.Replicas
+		return nil
+	})
+}
+
+// Reregister is Register for the desktop that has the name already, and that Site last knew to be in Epoch at a site that is lost.
+type Reregister struct{ Sighting }
+
+func (Reregister) needs() int { return CheckpointsSince }
+
+func (c Reregister) apply(t *txn) error {
+	if !t.Grants(c.Name) {
+		return ErrStale
+	}
+	return t.edit(c.Name, func(d *Desktop) error {
+		if d.Attempt != nil {
+			return ErrBusy
+		}
+		if d.Spec.ID != c.ID && d.Presence != Resident && d.Epoch < c.Epoch { // its site was lost before it could tell of it
+			d.become(Spec{ID: c.ID})
+		}
+		if d.Spec.ID == c.ID && d.Presence != Deleted && !t.Exists(d) {
+			d.Highest = max(d.Highest, c.Epoch) + epochLead // the lost site may have gone through epochs that nobody has heard of
+			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest
+		}
+		if d.Presence == Away && d.Spec.ID == c.ID && d.Site == c.Site {
+			d.tell(c.Site)
+		}
+		return nil
+	})
+}
+
+// recover carries out a recovery that the registrar has granted in the epoch, or drops one that it has refused.
+// A grant that no recovery waits for is left for the next.
+func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
+	r := d.Recovery
+	if d.Recovery = nil; r == nil || epoch != 0 && t.Knows(d.Name, epoch) {
+		return ErrStale
+	} else if epoch == 0 {
+		return nil
+	}
+	was := r.Checkpoint
+	d.Highest = max(d.Highest, epoch-1)
+	d.History = History{Commute: was.Commute, Access: was.Access}.clone()
+	d.Standbys = slices.DeleteFunc(slices.Clone(r.Standbys), func(site cluster.Site) bool { return site == t.Site || t.LostSites[site] })
+	if r.Discard {
+		t.bury(d)
+		return nil
+	}
+	t.Revoked.enforce(&d.Access)
+	d.Presence, d.Site, d.Floor, d.Stopped, d.Overlap = Resident, t.Site, r.Floor, was.Stopped, 0
+	d.renew(t.Index)
+	d.Marks = map[aspect]mark{aspectDeletion: {Revision: uint64(d.Epoch), Action: "desktop.recover"}} // above any that the lost site gave
+	d.Outage = Stall{Ended: was.At, Rebooted: true, Cause: "its site was lost, and its disk went back to " + was.At.UTC().Format(time.RFC3339)}
+	if t.seat(d, d.Host.Node, d.Replicas) != nil {
+		d.Stopped = true
+	}
+	t.announce(d)
+	for _, site := range d.Standbys {
+		d.tell(site)
+	}
+	t.note(Event{Action: "desktop.recovered", Subject: d.Name, Detail: d.Outage.Cause})
+	return nil
+}
+
+// Settling reports whether a cutover from a lost site is open here, so that the site cannot yet say where that desktop is (R3).
+func (s *State) Settling() bool {
+	return len(s.LostSites) > 0 && len(s.matching(func(d *Desktop) bool { return d.Attempt.Inbound() && s.LostSites[d.Attempt.From.Node.Site()] })) > 0
+}

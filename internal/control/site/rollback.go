@@ -1,0 +1,123 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+const (
+	rollbackBlocks = 512 // in one write
+	rollbackPoll   = 50 * time.Millisecond
+
+	// rollbackPatience is how long the replicas may keep a rollback waiting.
+	rollbackPatience = 10 * time.Second
+)
+
+// ErrNoCheckpoint means that a node cannot supply the checkpoint that was asked for. Another may.
+var ErrNoCheckpoint = errors.New("has no sound copy of the checkpoint")
+
+// A rollback puts an orphaned standby's disk back to its keeper's checkpoint.
+type rollback struct {
+	*desktop
+	term     store.Term
+	from     ledger.Checkpoint
+	snapshot *store.Store
+	giveUp   clock.Time
+	done     func(ledger.Recover, error)
+}
+
+// RollBack makes the replicas of a standby that this node has adopted hold the checkpoint with the given root.
+// It calls done with the command that says so (R3). The checkpoint stays, so it can be done again after any failure.
+func (a *Agent) RollBack(name, id string, root page.Hash, done func(ledger.Recover, error)) {
+	d := a.desktops[name]
+	if d != nil && (d.checkpoints.busy || !d.checkpoints.loaded) {
+		done(ledger.Recover{}, fmt.Errorf("the checkpoint of desktop %s is in use: %w", name, ledger.ErrStale))
+		return
+	}
+	c, ok := a.Checkpoint(name, id)
+	if !ok || c.Root != root {
+		done(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s", a.cfg.Self.Node, ErrNoCheckpoint, name))
+		return
+	}
+	r := &rollback{desktop: d, term: d.record.Term, from: c, done: done}
+	dir, pages, end := path.Join(d.checkpointsDir(), strconv.Itoa(d.checkpoints.serial)), page.Count(d.record.Spec.DiskBytes), d.checkpoints.kept.End
+	d.checkpoints.busy = true
+	r.read(func() (err error) {
+		if r.snapshot, err = store.OpenSnapshot(a.cfg.FS, dir, pages, end); err == nil && r.snapshot.Tree().Root() != root {
+			err = errors.New("its hashes differ from those that were recorded")
+		}
+		return err
+	}, r.step)
+}
+
+// read reads the snapshot off the loop, and goes on if it could.
+func (r *rollback) read(work func() error, then func()) {
+	var err error
+	r.cfg.Loop.Go(func() { err = work() }, func() {
+		if r.giveUp = r.now().Add(rollbackPatience); err != nil {
+			r.end(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s: %w", r.cfg.Self.Node, ErrNoCheckpoint, r.name, err))
+		} else {
+			then()
+		}
+	})
+}
+
+func (r *rollback) current() bool {
+	rec := r.record
+	return r.ledger.Orphaned(rec) && rec.Recovery == nil && rec.KeptBy(r.cfg.Self) && rec.Term == r.term
+}
+
+func (r *rollback) step() {
+	switch ready := r.writer() != nil && r.writer().Drained() && r.replica.Idle(); {
+	case !r.current():
+		r.end(ledger.Recover{}, fmt.Errorf("the recovery of desktop %s was %w", r.name, ledger.ErrStale))
+	case ready && !r.replica.Holds(r.from.Root):
+		r.write()
+	case ready && !r.writer().Copying() && len(r.level()) >= 2:
+		recovery := ledger.Recovery{Checkpoint: r.from, Floor: r.replica.Stamp().Position}
+		r.end(ledger.Recover{Sighting: r.record.Sighting(), Recovery: recovery, Term: r.term, Replicas: r.level()}, nil)
+	case r.now() >= r.giveUp:
+		r.end(ledger.Recover{}, fmt.Errorf("site %s %w that hold the disk of desktop %s", r.site(), ledger.ErrDegraded, r.name))
+	default:
+		r.cfg.Loop.After(rollbackPoll, r.step)
+	}
+}
+
+// level returns the listed replicas that are in step, this one first.
+func (r *rollback) level() []cluster.Member {
+	return slices.DeleteFunc(r.inStep(), func(m cluster.Member) bool { return !slices.Contains(r.record.Replicas, m) })
+}
+
+func (r *rollback) write() {
+	var blocks []store.Block
+	held := r.replica.Tree()
+	r.read(func() (err error) {
+		blocks, err = r.snapshot.Changes(held, rollbackBlocks)
+		return err
+	}, func() {
+		if w := r.writer(); w != nil && r.current() {
+			w.Write(blocks, false, func(error) { r.cfg.Loop.After(0, r.step) })
+		} else {
+			r.step()
+		}
+	})
+}
+
+func (r *rollback) end(c ledger.Recover, err error) {
+	r.withCheckpoints(func(string) error {
+		if r.snapshot == nil {
+			return nil
+		}
+		return r.snapshot.Close()
+	}, func(error) { r.done(c, err) })
+}

@@ -1,0 +1,147 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// A site that was declared lost may come back, and its desktops may have been recovered elsewhere. It must not run them (R4).
+
+const (
+	// lostFile is in the data folder of a node that has heard that its site is lost.
+	lostFile = "lost"
+
+	// askAfter is how long a node must have been without a lease to ask. Declaring its site lost takes longer.
+	askAfter = 3 * time.Second
+
+	// A node asks a few sites at a time, and goes on if none has answered within askFor, since a site that is cut off runs its desktops.
+	askSites  = 3
+	askRepeat = 100 * time.Millisecond
+	askFor    = 600 * time.Millisecond
+
+	// tellEvery is how often a leader tells the nodes of lost sites, for as long as they are in the roster.
+	tellEvery = 2 * time.Second
+)
+
+// ErrSiteLost is why the daemons of a site that has been declared lost stop.
+var ErrSiteLost = errors.New("an operator has declared this node's site lost, so it runs no desktop, and leaves its data as it is")
+
+// The messages by which a node that has been away asks after its site. A site that has lost it answers any message with Lost.
+type (
+	// AmILost asks.
+	AmILost struct{ Nonce uint64 }
+
+	// NotLost answers.
+	NotLost AmILost
+)
+
+// standing holds a node's lease back until it knows that its site has not been declared lost, as far as it can.
+type standing struct {
+	*Agent
+	alarm   *loop.Alarm
+	nonce   uint64 // zero unless it is asking
+	giveUp  clock.Time
+	offered clock.Time // the end of the lease that waits
+	sure    clock.Time // until when it need not ask
+	told    clock.Time
+	lost    bool
+}
+
+func newStanding(a *Agent) (*standing, error) {
+	file := path.Join(a.cfg.Dir, lostFile)
+	if _, err := vfs.ReadFile(a.cfg.FS, file); err == nil {
+		return nil, fmt.Errorf("%w (%s says so)", ErrSiteLost, file)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	s := &standing{Agent: a}
+	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
+	return s, nil
+}
+
+// allows reports whether the node may use a lease now. If not, it is offered again.
+func (s *standing) allows(until clock.Time) bool {
+	if s.nonce == 0 && !s.lost && s.wasAway() {
+		s.nonce, s.giveUp = s.cfg.Rand.Uint64()|1, s.now().Add(askFor)
+		s.alarm.In(0)
+	}
+	if s.offered = until; s.nonce != 0 || s.lost {
+		return false
+	}
+	s.sure = until.Add(askAfter)
+	s.tell()
+	return true
+}
+
+func (s *standing) wasAway() bool {
+	if s.sure != 0 && s.now() < s.sure || len(s.others()) == 0 ||
+		s.sure == 0 && slices.ContainsFunc(s.cfg.Adopted, func(m guest.Control) bool { return s.now() < m.LeaseEnd().Add(askAfter) }) {
+		return false
+	}
+	for _, d := range s.ledger.Desktops {
+		if d.Presence == ledger.Resident {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *standing) others() []cluster.Site {
+	return slices.DeleteFunc(slices.Clone(s.cfg.Roster.Sites()), func(site cluster.Site) bool { return site == s.site() || s.ledger.LostSites[site] })
+}
+
+func (s *standing) ask() {
+	switch sites := s.others(); {
+	case s.nonce == 0:
+	case s.now() >= s.giveUp:
+		s.answered(s.nonce)
+	default:
+		for _, i := range s.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
+			s.sendSite(sites[i], s.cfg.Rand.IntN(1<<16), AmILost{s.nonce})
+		}
+		s.alarm.In(askRepeat)
+	}
+}
+
+func (s *standing) answered(nonce uint64) {
+	if nonce == s.nonce && nonce != 0 {
+		s.nonce, s.sure = 0, s.now().Add(askAfter)
+		s.leased(s.offered)
+	}
+}
+
+// tell reaches a lost site that was only cut off, and so never stopped.
+func (s *standing) tell() {
+	if _, leading := s.member.Leading(); !leading || len(s.ledger.LostSites) == 0 || s.now().Sub(s.told) < tellEvery {
+		return
+	}
+	s.told = s.now()
+	for _, site := range s.ledger.Lost() {
+		for _, node := range s.cfg.Roster.Nodes(site) {
+			s.Send(node, Lost{})
+		}
+	}
+}
+
+// siteLost ends the node's desktops at once, and its daemon once no later one could start.
+func (s *standing) siteLost(by cluster.Node) {
+	if s.lost {
+		return
+	}
+	s.lost = true
+	s.halt()
+	var err error
+	note := fmt.Appendf(nil, "Node %s said at %s that site %s has been declared lost.\n", by, s.cfg.Loop.Wall().UTC().Format(time.RFC3339), s.site())
+	s.cfg.Loop.Go(func() { err = vfs.WriteFile(s.cfg.LedgerFS, path.Join(s.cfg.Dir, lostFile), note) }, func() { s.quit(errors.Join(ErrSiteLost, err)) })
+}
