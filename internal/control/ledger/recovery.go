@@ -143,6 +143,7 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	d.History = History{Commute: was.Commute, Access: was.Access}.clone()
 	d.Standbys = slices.DeleteFunc(slices.Clone(r.Standbys), func(site cluster.Site) bool { return site == t.Site || t.LostSites[site] })
 	if r.Discard {
+		d.Highest = max(d.Highest, epoch) // the registrar must take the deletion for news
 		t.bury(d)
 		return nil
 	}

@@ -177,7 +177,8 @@ func TestNothingButAnOperatorEndsALostDesktopsStandbys(t *testing.T) {
 		}
 
 		s.d.deleted = true
-		s.command("a", ledger.Recover{Sighting: d.last, Recovery: ledger.Recovery{Discard: true, Standbys: []cluster.Site{"c"}}})
+		holders := []cluster.Site{"a", "c"}
+		s.command(pick(s.world, holders...), ledger.Recover{Sighting: d.last, Recovery: ledger.Recovery{Discard: true, Standbys: holders}})
 		s.run(2 * soon)
 		require.False(s, slices.ContainsFunc(s.present(), func(n *node) bool { return n.holds(s.d) }))
 		s.until("the name is free", soon, s.create(s.d.name, "d").exists)
