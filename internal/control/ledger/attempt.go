@@ -121,6 +121,11 @@ func (c Close) apply(t *txn) error {
 
 func (t *txn) arrive(d *Desktop, a *Attempt) {
 	if from := a.From.Node.Site(); from != t.Site {
+		for _, m := range d.Replicas {
+			if t.Version >= MendsSince && d.Joining == "" && indexOf(a.Replicas, m.Node) < 0 {
+				d.Joining = m.Node // it has part of the disk already
+			}
+		}
 		d.Replicas, d.History = a.Replicas, a.History.clone()
 		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
 		d.spread(from)

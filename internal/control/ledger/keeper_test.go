@@ -122,3 +122,18 @@ func TestAStandbysKeeperAlwaysHasItsDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestADesktopThatArrivesOnTwoReplicasGoesOnFillingTheSameThird(t *testing.T) {
+	f := keeping(t, 6)
+	keep := keepAnn
+	keep.On = f.Desktop("ann").Heir
+	f.judge(f.Desktop("ann").Host.Node, Down)
+	f.do(keep)
+	f.judge("a/1", Up)
+	d := f.Desktop("ann")
+	require.True(t, f.Degraded(d))
+	from := cluster.Member{Node: "b/1"}
+	require.NoError(t, f.as(d, Accept{Name: "ann", ID: "ann0", Attempt: Attempt{Epoch: 2, From: from, To: keep.On, Replicas: d.Replicas[:2]}}))
+	f.do(Close{Name: "ann", Epoch: 2, Moved: true})
+	require.Equal(t, d.Copies(), f.Desktop("ann").Copies())
+}

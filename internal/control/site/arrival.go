@@ -65,7 +65,7 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(fmt.Sprintf("site %s has already seen epoch %d", d.site(), rec.Highest))
 	case !rec.KeptBy(d.cfg.Self) || w == nil:
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
-	case w.Copying():
+	case w.Copying() && (len(d.inStep()) < 2 || !d.ledger.Degraded(rec)): // a replica that replaces a lost one may take minutes (X4)
 	default:
 		attempt := ledger.Attempt{
 			Epoch: p.Epoch, From: from, To: d.cfg.Self.Node, Replicas: d.inStep(),
