@@ -243,7 +243,7 @@ func (s *Shelf) handOver(ctx context.Context, sl *slot) error {
 	if answer, err := receive[handedOver](conn); !answer.Safe {
 		return cmp.Or(err, fmt.Errorf("%s and its heir do not both have it", st.host))
 	}
-	sl.update(func(now *status) { now.handed = now.duty == leaving && now.host == st.host })
+	sl.update(func(now *status) { now.dismissed = now.duty == leaving && now.host == st.host })
 	chans.Signal(s.untidy)
 	return nil
 }
@@ -290,6 +290,9 @@ func (s *Shelf) servePush(ctx context.Context, from cluster.Node, conn net.Conn,
 	sl := s.find(q.Name)
 	if sl == nil || sl.status().duty != following || sl.status().host != from || sl.status().spec.ID != q.ID {
 		return errors.New("it does not know itself to be the heir")
+	}
+	if !s.space().allows(sl.status()) {
+		return send(conn, done{}) // so that no drain waits for it; the leader offers it again when it changes
 	}
 	s.cfg.WantLayers(sl.status().spec.Layers)
 	return sl.exchange(ctx, func(ctx context.Context, m *Memory) error {

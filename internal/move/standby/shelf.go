@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,7 @@ type Shelf struct {
 	cfg     Config
 	untidy  chan struct{}
 	replans chan struct{}
+	disks   atomic.Int64 // as in space
 
 	mu    sync.Mutex
 	slots map[string]*slot // by desktop
@@ -112,6 +114,7 @@ func (s *Shelf) Changed(state *ledger.State, d *ledger.Desktop) {
 	if s.find(d.Name) == nil && !slices.Contains(d.Copies(), s.cfg.Self) {
 		return
 	}
+	s.disks.Store(state.Load(s.cfg.Self).Disks)
 	if s.slot(d.Name).follow(planOf(state, d, s.cfg.Self)) {
 		chans.Signal(s.untidy)
 		chans.Signal(s.replans)
@@ -200,6 +203,7 @@ func (s *Shelf) Erase(name, id string) error {
 // tidy removes the copies that are not wanted, and closes those that are idle, until ctx ends.
 func (s *Shelf) tidy(ctx context.Context) {
 	for rest(ctx, s.untidy) {
+		s.makeRoom()
 		for _, sl := range s.all() {
 			if !sl.status().obsolete() && !sl.status().idle() || !sl.try() {
 				continue

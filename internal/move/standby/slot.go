@@ -42,10 +42,10 @@ type status struct {
 	used   time.Time
 	lent   bool // to a transfer or a preload, which are likely to come back
 
-	gathered bool // the site's other copies have been asked since this node began to lead
-	pushed   pushed
-	awaited  bool // a leaving copy waits for the next push
-	handed   bool // a leaving copy is no longer needed
+	gathered  bool // the site's other copies have been asked since this node began to lead
+	pushed    pushed
+	awaited   bool // a leaving copy waits for the next push
+	dismissed bool // the copy is to be removed, though the ledger does not say so
 
 	busy  bool      // with work of mend's
 	retry time.Time // when that may begin again
@@ -59,7 +59,7 @@ type pushed struct {
 }
 
 func (st status) obsolete() bool {
-	return st.id != "" && st.duty != unknown && (st.duty == unwanted || st.id != st.spec.ID || st.handed)
+	return st.id != "" && st.duty != unknown && (st.duty == unwanted || st.id != st.spec.ID || st.dismissed)
 }
 
 func (st status) idle() bool {
@@ -83,7 +83,7 @@ func (sl *slot) follow(p plan) (news bool) {
 	sl.update(func(st *status) {
 		was := st.plan
 		if st.plan = p; p.duty != was.duty || p.spec.ID != was.spec.ID {
-			st.gathered, st.pushed, st.handed = false, pushed{}, false
+			st.gathered, st.pushed, st.dismissed = false, pushed{}, false
 		}
 		if news = p.duty != was.duty || p.spec.ID != was.spec.ID || p.host != was.host || p.heir != was.heir; news {
 			st.retry = time.Time{}
