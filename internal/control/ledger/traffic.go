@@ -39,7 +39,7 @@ type RecordTraffic struct{ Traffic Traffic }
 
 func (RecordTraffic) needs() int { return timelinesSince }
 
-func (c RecordTraffic) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c RecordTraffic) apply(t *txn) error {
 	if i := len(t.Traffic) - 1; i >= 0 && t.Traffic[i].Start == c.Traffic.Start {
 		t.Traffic[i].In.Add(c.Traffic.In)
 		t.Traffic[i].Out.Add(c.Traffic.Out)
