@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,13 +34,27 @@ func TestAnOperatorLearnsWhoWasLateAndWhy(t *testing.T) {
 	held.ends(id, arrived)
 
 	says(`(?s)on time +50.0%: 1 of 2 arrived within 10s.*south in +1 +100.0%.*west in +1 +0.0%.*slowest.*held +bob.*prompt +ann`, "rush", "report", "--since", "1h")
-	says(`^[^\n]*\n[^\n]* held +bob +north +west +arrived +no [^\n]*\n$`, "move", "list", "--user", "bob")
+	says(`^[^\n]*\n[^\n]* held +bob +north +west +arrived +no [^\n]* [1-9][\d.]+s held: [^\n]*cabling[^\n]*\n$`, "move", "list", "--user", "bob")
 	says(`on time +100.0%`, "rush", "report", "--site", "south")
 	says(`no moves count`, "rush", "report", "--until", "1h")
 	require.Contains(t, w.fails(refused, "rush", "report", "--site", "nowhere"), "nowhere")
 	w.measures("", `counted_moves_total.*"late"`, 1)
 	w.measures(south, "site_on_time_ratio", 1)
 	w.measures(west, "site_on_time_ratio", 0)
+
+	t.Log("A move that waits behind others names the link.")
+	w.must("site", "uplink", "west", "--mbit", "4")
+	var crowd []*desktop
+	for i := range 3 {
+		crowd = append(crowd, w.boot(fmt.Sprint("crowd-", i), dense(4)))
+	}
+	for _, d := range crowd {
+		request(d, west)
+	}
+	says(`crowd-.* queued for the link of west`, "move", "list", "--in-flight")
+	says(`west +west/\d +\d +\d +\d +[23]\.\d of 3\.8 Mbit/s`, "status")
+	says(`west in +\d +[\d.]+% +[1-3] `, "rush", "report")
+	w.must("site", "uplink", "west", "--mbit", "0")
 
 	t.Log("A link's history outlives the daemons that measured it.")
 	sent := move(w.boot("dense", dense(8)), south).GetBytesSent()
