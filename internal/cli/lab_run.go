@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/lab"
+	labreport "github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
 
@@ -48,13 +49,24 @@ its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/scenario
 	})
 }
 
-// playing makes cmd a command that plays a scenario, and reports on it.
+// playing makes cmd a command that plays a scenario on real nodes.
 func playing(cmd *cobra.Command, options *lab.Options) *cobra.Command {
+	cmd.Flags().BoolVar(&options.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
+	play := reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
+		return lab.Run(cmd.Context(), s, *options)
+	}).RunE
+	return inLab(cmd, func(cmd *cobra.Command, dir string, args []string) error {
+		options.Dir, options.Progress = dir, cmd.ErrOrStderr()
+		return play(cmd, args)
+	})
+}
+
+// reporting makes cmd a command that reads a scenario, has it played, and reports on it.
+func reporting(cmd *cobra.Command, play func(*cobra.Command, *scenario.Scenario) (*labreport.Report, error)) *cobra.Command {
 	cmd.Args = takes("FILE")
 	path := cmd.Flags().String("report", "", "write the report to `FILE`, as JSON")
 	seed := cmd.Flags().Int64("seed", 0, "use `N` in place of the scenario's seed")
-	cmd.Flags().BoolVar(&options.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
-	return inLab(cmd, func(cmd *cobra.Command, dir string, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
 		if err != nil {
 			return err
@@ -68,8 +80,7 @@ func playing(cmd *cobra.Command, options *lab.Options) *cobra.Command {
 				return err
 			}
 		}
-		options.Dir, options.Progress = dir, cmd.ErrOrStderr()
-		result, err := lab.Run(cmd.Context(), s, *options)
+		result, err := play(cmd, s)
 		if result == nil {
 			return err
 		}
@@ -78,5 +89,6 @@ func playing(cmd *cobra.Command, options *lab.Options) *cobra.Command {
 			err = errors.Join(err, result.Save(*path))
 		}
 		return errors.Join(err, result.Err())
-	})
+	}
+	return cmd
 }

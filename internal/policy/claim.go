@@ -48,8 +48,14 @@ type Status struct {
 	Far      bool  // the receiver's uplink is the one that holds it back
 }
 
+// Soon reports whether a move's turn has come or is near, so that it should open its session.
+func (s Status) Soon() bool { return s.Rate > 0 || s.Known && s.Place < soonPlace }
+
 // InsideSite is the standing of a flow between two nodes of a site, which needs no grant.
 var InsideSite = Status{Known: true, Rate: LANRate, Capacity: LANRate, Ceiling: LANRate}
+
+// Reset forgets the need and the grants of a flow that has told its schedulers that it is done.
+func (c *Claim) Reset() { c.need, c.told, c.grants = nil, Need{}, [2]heldGrant{} }
 
 // Redirect names the flow's receiver, which passes demands on to its site's scheduler.
 func (c *Claim) Redirect(to cluster.Node) { c.to, c.news = to, c.news || to != c.to }

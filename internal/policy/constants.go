@@ -3,6 +3,27 @@ package policy
 import "time"
 
 // Constants of the user's day. A scenario's time_scale speeds them up, and their type makes sure of that.
+const (
+	// ReviewEvery is how often a host works out again where its desktops are likely to go.
+	ReviewEvery = 15 * Minute
+
+	// OnTime is how soon after its request a move should arrive, unless an operator says otherwise. A commute averages 28 minutes.
+	OnTime = 15 * Minute
+
+	hintLife = 12 * Hour
+)
+
+// Where a desktop goes next.
+const (
+	keptTrips = 12
+	keptHints = 4
+
+	// A desktop is copied ahead to this many sites at most, besides hints and its commute, and to none less likely than leastChance.
+	mostLearned, leastChance = 2, 0.2
+
+	// A trip out of this site counts for this share of the next one. The last trip counts for this much towards going back.
+	tripFading, goingBack = 0.8, 0.75
+)
 
 // Constants of the network and the machines follow. They are never scaled.
 // Sizes are in bytes, and rates in bytes a second. A "part" is a divisor: 4 means a quarter.
@@ -51,7 +72,10 @@ const (
 	// mostSessions is how many transfers may send at once from one node, and to one. A crowd of small ones would otherwise take all its cores.
 	mostSessions = 6
 
-	// EarlySessions is how many more a node opens for moves that wait, so that on a free link the grant comes with the welcome.
+	// soonPlace is how near the head of its queues a move opens its session, which hides the greeting and the loading of its memory.
+	soonPlace = 2 * mostLanes
+
+	// EarlySessions is how many moves a node begins before it has heard of their place, so that on a free link the grant comes with the welcome.
 	EarlySessions = 2
 
 	// InquiryBytes is the nominal size of a transfer that has yet to learn what its receiver holds.

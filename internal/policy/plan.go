@@ -115,11 +115,12 @@ func (p *plan) rateFor(e *entry) int64 {
 	return rate
 }
 
-// answer sends a grant if the flow has asked, if its rate is news, or if it seems not to have heard that its turn has come.
+// answer sends a grant if the flow has asked, if its rate or its nearness is news, or if it seems not to have heard that its turn has come.
 func (p *plan) answer(e *entry, rate int64) {
 	e.planned = p.seq
 	unheard := !p.Reliable && e.unheard() && p.now.Sub(e.sent) >= 2*activeRepeat
-	if !e.asked && !unheard && !differs(rate, e.grant.Rate) {
+	soon := e.Class == MoveClass && p.place < soonPlace && e.grant.Place >= soonPlace
+	if !e.asked && !unheard && !soon && !differs(rate, e.grant.Rate) {
 		return
 	}
 	if e.grant.Rate == 0 {

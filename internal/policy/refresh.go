@@ -17,11 +17,6 @@ type Amount struct {
 // A Lack is what a standby lacks, by tier.
 type Lack [Fleeting]Amount
 
-// A Prospect is a site to which a desktop may go next.
-type Prospect struct {
-	Worth float64
-}
-
 // A Bid asks for the link, to send the tiers up to Through.
 type Bid struct {
 	Through Tier
@@ -38,6 +33,8 @@ type Refresh struct {
 	prospect  Prospect
 	looks     int
 	confirmed time.Time
+	worth     float64 // of the last bid
+	open      bool
 }
 
 // Look begins a look at the desktop.
@@ -54,7 +51,10 @@ func (r *Refresh) TierOf(w Warmth) Tier {
 // Bid returns what to ask for, if a refresh is due. The standbys that lack most go first, so on a full link none is left far behind.
 func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 	bytes := float64(lack[0].Bytes + 1)
-	bid.Need = Need{Class: AheadClass, Bytes: lack[0].Bytes, Worth: r.prospect.Worth * bytes / (bytes + float64(r.Memory/tricklePart)), Session: true}
+	if worth := r.prospect.Worth * bytes / (bytes + float64(r.Memory/tricklePart)); !r.open || worth > r.worth { // one that has begun keeps its place
+		r.worth = worth
+	}
+	bid.Need = Need{Class: AheadClass, Bytes: lack[0].Bytes, Worth: r.worth, Session: true}
 	return bid, lack[0].Bytes >= max(leastRefresh, r.Memory/refreshPart) || lack[0].Pages >= refreshPages || r.now.Sub(r.confirmed) >= confirmEvery
 }
 
@@ -64,10 +64,10 @@ func (r *Refresh) Inquiry() Need {
 }
 
 // Opened says that a session has begun. If it breaks off, the keeper may hold less than was sent.
-func (r *Refresh) Opened() { r.confirmed = time.Time{} }
+func (r *Refresh) Opened() { r.confirmed, r.open = time.Time{}, true }
 
 // Closed says that it has ended well, so that the keeper holds all that was sent.
-func (r *Refresh) Closed(now time.Time) { r.confirmed = now }
+func (r *Refresh) Closed(now time.Time) { r.confirmed, r.open = now, false }
 
 // NextLook returns when to look again. A scan costs by the size of the memory, and one that has bid looks less often.
 func (r *Refresh) NextLook(bidding bool) time.Time {

@@ -17,6 +17,9 @@ type Report struct {
 	Seed      int64   `json:"seed"`
 	TimeScale float64 `json:"time_scale"`
 
+	// Simulated means that desktops and links were byte counts on a virtual clock. Nothing was checked, and freezes are forecasts.
+	Simulated bool `json:"simulated,omitempty"`
+
 	// Valid is false when the figures cannot be trusted. Invalid then says why.
 	Valid   bool     `json:"valid"`
 	Invalid []string `json:"invalid"`
@@ -63,6 +66,7 @@ type Move struct {
 	Desktop      string   `json:"desktop"`
 	Group        string   `json:"group"`
 	Phase        string   `json:"phase"`
+	Day          int      `json:"day,omitempty"` // from 1, where several are simulated
 	Measured     bool     `json:"measured"`
 	From         string   `json:"from"`
 	To           string   `json:"to"`

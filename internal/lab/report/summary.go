@@ -7,6 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -26,6 +28,12 @@ func (r *Report) Summary() string {
 	if r.TimeScale != 1 {
 		fmt.Fprintf(&out, "\nIn true time (x%g), arrival p50 / p99 / max: %s", r.TimeScale, spread(r.trueWaits()))
 	}
+	if onTime, measured := r.OnTime(); measured > 0 {
+		fmt.Fprintf(&out, "\nOn time: %d of %d, %.1f%%", onTime, measured, 100*float64(onTime)/float64(measured))
+	}
+	if r.Simulated {
+		return out.String() + "\nThis was simulated: no promise was checked, and freezes are forecasts.\n"
+	}
 	fmt.Fprintf(&out, "\n%d faults, %d outages that they explain; %d cutovers compared; %d of %d acknowledged writes read back\n",
 		len(r.Faults), len(r.Outages), r.Checked.CutoversCompared, r.Checked.WritesReadBack, r.Checked.WritesAcked)
 	fmt.Fprintf(&out, "Users had %d keys answered, and were told of %d reboots", r.Checked.KeysAnswered, r.Checked.RebootsTold)
@@ -44,6 +52,23 @@ func (r *Report) Summary() string {
 		fmt.Fprintf(&out, "  %v\n", v)
 	}
 	return out.String()
+}
+
+// OnTime counts the measured requests that should have arrived, and those of them that did within 15 true minutes.
+func (r *Report) OnTime() (onTime, measured int) {
+	for _, m := range r.Moves {
+		if m.Measured && m.Expect == "arrive" && m.Outcome != Superseded && m.Outcome != Skipped {
+			if measured++; r.IsOnTime(m) {
+				onTime++
+			}
+		}
+	}
+	return onTime, measured
+}
+
+// IsOnTime reports whether a move arrived within 15 true minutes.
+func (r *Report) IsOnTime(m Move) bool {
+	return m.Outcome == Arrived && time.Duration(m.Took) <= policy.Scale(r.TimeScale).Clock(policy.OnTime)
 }
 
 type row struct {

@@ -22,7 +22,7 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	defer cancel()
 	t.want(need)
 	if t.session == nil {
-		if err := t.queue(turn); err != nil {
+		if err := t.queue(turn, granted); err != nil {
 			return err
 		}
 		if exact, err := t.connect(ctx, false); err != nil {

@@ -52,7 +52,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 	return nil
 }
 
-// connect opens a session once the link is granted. A few moves of each node do so at once, and release lets another do that.
+// connect opens a session once the move's turn is near. A few moves of each node do so at once, and release lets another do that.
 func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
 	t, s := m.transfer, m.transfer.sender
 	known := s.mirror.Known()
@@ -67,7 +67,7 @@ func (m *migration) connect(ctx, turn context.Context) (release func(), err erro
 	default:
 		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made), errReplan)
 		defer cancel()
-		if err := t.queue(turn); err != nil {
+		if err := t.queue(turn, policy.Status.Soon); err != nil {
 			return release, err
 		}
 	}

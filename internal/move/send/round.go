@@ -43,7 +43,7 @@ func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 				return err
 			}
 			if round.Long { // pages that wait for the link in a batch only grow stale there
-				if err := t.queue(ctx); err != nil {
+				if err := t.queue(ctx, granted); err != nil {
 					return err
 				}
 			}

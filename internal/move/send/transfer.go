@@ -73,12 +73,14 @@ func (t *transfer) close() {
 	t.flow.Close()
 }
 
-// queue waits until the link is granted. No stream may be open yet to show that the keeper has died, and it is the keeper that passes demands on.
-func (t *transfer) queue(ctx context.Context) error {
+func granted(s policy.Status) bool { return s.Rate > 0 }
+
+// queue waits until the flow's standing passes a test. No stream may be open yet to show that the keeper has died, and it is the keeper that passes demands on.
+func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) error {
 	for {
 		status, changed := t.flow.Watch()
 		switch {
-		case status.Rate > 0:
+		case ready(status):
 			t.heard = time.Now()
 			return nil
 		case status.Known || t.session != nil:

@@ -1,0 +1,138 @@
+package day
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// ledgerTime is how long a site's ledger takes to record something.
+const ledgerTime = 5 * time.Millisecond
+
+// A desktop is one, with what its host does for it.
+type desktop struct {
+	world  *world
+	number int // which chooses its node at each site
+	memory int64
+	screen int64   // bytes a second, to a user who waits
+	whole  float64 // bytes of a first visit
+
+	state    state
+	site     *site
+	previous *site
+	routine  policy.Routine
+	senders  []*sender // by site, for this stay and any earlier one here
+	review   timer
+	pending  *request
+	watched  clock.Time // since when its host has
+}
+
+// A request is for a move.
+type request struct {
+	to      *site
+	asked   clock.Time
+	pauses  []report.Millis
+	bytes   float64
+	ended   func(outcome report.Outcome, reason string)
+	expires timer
+}
+
+func (w *world) addDesktop(number int, at *site, memory int64, whole float64, pools []pool) *desktop {
+	d := &desktop{world: w, number: number, memory: memory, whole: whole, site: at, previous: at, watched: w.now}
+	d.routine.Site, d.state.at = at.name, w.now
+	for _, p := range pools {
+		d.state.add(p)
+	}
+	return d
+}
+
+// aim gives each sender its goal, as a node does when the desktop's record changes.
+func (d *desktop) aim() {
+	w := d.world
+	var prospects []policy.Prospect
+	if d.review.stop(); d.pending == nil {
+		prospects = d.routine.Prospects(w.wall(), w.scale, w.due)
+	}
+	for _, s := range d.senders {
+		wanted := d.pending != nil && d.pending.to == s.flow.to || slices.ContainsFunc(prospects, func(p policy.Prospect) bool { return p.Site == s.flow.to.name })
+		if !wanted || s.flow.from != d.site {
+			s.stop()
+		}
+	}
+	if d.pending != nil {
+		d.senderTo(d.pending.to).move(d.pending)
+	}
+	for _, p := range prospects {
+		d.senderTo(w.sites[p.Site]).copyAhead(p)
+	}
+	if len(prospects) > 0 {
+		d.review.set(w, w.scale.Clock(policy.ReviewEvery), d.aim)
+	}
+}
+
+func (d *desktop) senderTo(to *site) *sender {
+	for _, s := range d.senders {
+		if s.flow.from == d.site && s.flow.to == to {
+			return s
+		}
+	}
+	d.senders = append(d.senders, newSender(d, to))
+	return d.senders[len(d.senders)-1]
+}
+
+// ask requests a move, in place of any other. It is cancelled once it has taken longer than limit, unless that is zero.
+func (d *desktop) ask(r *request, limit time.Duration) {
+	r.asked = d.world.now
+	if d.end(report.Superseded, ""); r.to == d.site {
+		d.aim()
+		r.ended(report.Skipped, "")
+		return
+	}
+	if d.pending = r; limit > 0 {
+		r.expires.set(d.world, limit, func() {
+			d.end(report.Late, "the deadline passed")
+			d.aim()
+		})
+	}
+	d.world.after(ledgerTime, d.aim)
+}
+
+func (d *desktop) end(outcome report.Outcome, reason string) {
+	r := d.pending
+	if d.pending = nil; r == nil {
+		return
+	}
+	r.expires.stop()
+	d.senderTo(r.to).stop()
+	r.ended(outcome, reason)
+}
+
+// arrive puts the desktop at another site, and leaves a standby behind.
+func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
+	w := d.world
+	d.state.advance(w.now)
+	d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == to })
+	d.state.copyAt(d.site, 0)
+	d.state.forget()
+	d.end(report.Arrived, "")
+	d.routine.Arrived(policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)})
+	d.previous, d.site, d.watched = d.site, to, w.now
+	d.rehost()
+}
+
+// rehost makes the senders start afresh.
+func (d *desktop) rehost() {
+	for _, s := range d.senders {
+		s.stop()
+		s.refresh, s.ahead = nil, 0
+	}
+	d.aim()
+}
+
+func (d *desktop) hint(site *site, passing bool) {
+	d.routine.Hints = policy.WithHint(d.routine.Hints, policy.Hint{Site: site.name, Given: d.world.wall(), Passing: passing})
+	d.aim()
+}

@@ -1,0 +1,223 @@
+package day
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+const (
+	// A packet of 1,500 bytes carries 1,448 of a stream, of which TLS takes 22 in each 16 KiB.
+	payloadShare = 1448.0 / 1500 * (1 - 22.0/16384)
+
+	// firstWindow is what TCP sends in its first round trip. It doubles in each that follows.
+	firstWindow = 10 * 1448
+
+	// mostExchanges bounds the messages of one instant, should two schedulers fail to agree.
+	mostExchanges = 16
+)
+
+// A site has one uplink.
+type site struct {
+	name     cluster.Site
+	nodes    []cluster.Node
+	delay    time.Duration // one way, to the metro core
+	uplink   policy.Uplink
+	up, down direction
+}
+
+type direction struct {
+	site     *site
+	schedule policy.Schedule
+	stale    bool    // it must plan again
+	sending  []*flow // that have a rate
+	carried  float64 // bytes on the wire, ever
+}
+
+// A network carries flows' demands and grants. They take no time and are never lost.
+type network struct {
+	flows   []*flow // by number
+	touched []*flow // whose claims may have news
+	stale   []*direction
+}
+
+// A flow is a place in two schedules, which one transfer after another uses.
+type flow struct {
+	claim    policy.Claim
+	from, to *site
+	open     bool
+	touched  bool
+
+	rate    int64
+	soon    bool
+	most    int64      // that it uses of that, unless zero
+	since   clock.Time // when left was brought up to date
+	left    float64    // bytes that are being sent; see send
+	told    float64    // as of the last demand
+	changed func()     // is called when the rate or soon has changed
+}
+
+func (n *network) newFlow(from, to *site, ends [2]int, changed func()) *flow {
+	f := &flow{from: from, to: to, changed: changed}
+	f.claim = policy.Claim{ID: policy.FlowID{Node: from.nodes[ends[0]%len(from.nodes)], Number: uint64(len(n.flows))}, Reliable: true}
+	f.claim.Redirect(to.nodes[ends[1]%len(to.nodes)])
+	n.flows = append(n.flows, f)
+	return f
+}
+
+func (f *flow) roundTrip() time.Duration { return 2 * (f.from.delay + f.to.delay) }
+
+// warmUp returns the time that a new session loses, at the flow's rate, while its window grows.
+func (f *flow) warmUp() time.Duration {
+	doublings := math.Log2(float64(f.rate) * f.roundTrip().Seconds() / firstWindow)
+	return time.Duration(float64(f.roundTrip()) * max(doublings-1, 0))
+}
+
+func (n *network) want(now clock.Time, f *flow, need policy.Need, since clock.Time) {
+	f.open = true
+	f.claim.Want(now, need, since)
+	n.touch(f)
+}
+
+func (n *network) touch(f *flow) {
+	if !f.touched {
+		f.touched, n.touched = true, append(n.touched, f)
+	}
+}
+
+func (n *network) close(now clock.Time, f *flow) {
+	if f.open {
+		f.send(now, 0)
+		n.tell(now, f, true)
+		f.open, f.soon = false, false
+		f.claim.Reset()
+		f.setRate(0)
+	}
+}
+
+// send sets how many bytes are being sent from now on, and returns how many of the last were not.
+func (f *flow) send(now clock.Time, bytes float64) (unsent float64) {
+	f.progress(now)
+	unsent, f.left, f.told = f.left, bytes, bytes
+	return unsent
+}
+
+func (f *flow) progress(now clock.Time) {
+	sent := min(float64(min(f.rate, cmp.Or(f.most, f.rate)))*now.Sub(f.since).Seconds(), f.left)
+	f.left, f.since = f.left-sent, now
+	f.claim.Revise(-int64(sent))
+	f.carry(sent)
+}
+
+func (f *flow) carry(bytes float64) {
+	f.from.up.carried += bytes / payloadShare
+	f.to.down.carried += bytes / payloadShare
+}
+
+func (f *flow) setRate(rate int64) {
+	for _, d := range [...]*direction{&f.from.up, &f.to.down} {
+		if f.rate == 0 && rate > 0 {
+			d.sending = append(d.sending, f)
+		} else if f.rate > 0 && rate == 0 {
+			d.sending = slices.DeleteFunc(d.sending, func(other *flow) bool { return other == f })
+		}
+	}
+	f.rate = rate
+}
+
+func (n *network) tell(now clock.Time, f *flow, done bool) {
+	f.progress(now)
+	up, down, _ := f.claim.Tell(now, policy.Unhindered, done)
+	f.told = f.left
+	f.from.up.schedule.Take(now, up)
+	f.to.down.schedule.Take(now, down)
+	n.replan(&f.from.up)
+	n.replan(&f.to.down)
+}
+
+func (n *network) replan(d *direction) {
+	if !d.stale {
+		d.stale, n.stale = true, append(n.stale, d)
+	}
+}
+
+// settle exchanges demands and grants until nobody has news, and then tells each flow whose rate has changed.
+func (n *network) settle(now clock.Time) {
+	for len(n.touched) > 0 || len(n.stale) > 0 {
+		for exchange := 0; exchange < mostExchanges; exchange++ {
+			for _, f := range n.touched {
+				if f.open && f.claim.Due(now) <= now {
+					n.tell(now, f, false)
+				}
+			}
+			if exchange == 0 {
+				n.report(now)
+			}
+			if !n.plan(now) {
+				break
+			}
+		}
+		touched := n.touched
+		n.touched = nil
+		for _, f := range touched {
+			f.touched = false
+		}
+		for _, f := range touched {
+			if status := f.claim.Status(now); status.Rate != f.rate || status.Soon() != f.soon {
+				f.progress(now)
+				f.setRate(status.Rate)
+				f.soon = status.Soon()
+				f.changed()
+			}
+		}
+	}
+}
+
+// report stands for the demands that a sending flow repeats: it tells the schedulers that are about to plan of any real progress.
+func (n *network) report(now clock.Time) {
+	for _, d := range n.stale[:len(n.stale):len(n.stale)] {
+		for _, f := range d.sending {
+			if f.progress(now); f.most == 0 && f.left < f.told*0.9 {
+				n.tell(now, f, false)
+			}
+		}
+	}
+}
+
+// plan reports whether there was any schedule to plan.
+func (n *network) plan(now clock.Time) bool {
+	for _, d := range n.stale {
+		d.stale = false
+		for _, g := range d.schedule.Plan(now, d.site.uplink) {
+			f := n.flows[g.Flow.Number]
+			f.claim.Granted(now, d.site.nodes[0], g)
+			n.touch(f)
+		}
+	}
+	planned := len(n.stale) > 0
+	n.stale = n.stale[:0]
+	return planned
+}
+
+// setUplink changes what the site's schedulers share out.
+func (n *network) setUplink(s *site, uplink policy.Uplink) {
+	s.uplink = uplink
+	n.replan(&s.up)
+	n.replan(&s.down)
+}
+
+func (w *world) addSite(name cluster.Site, nodes int, delay time.Duration) *site {
+	s := &site{name: name, delay: delay}
+	for i := range nodes {
+		s.nodes = append(s.nodes, cluster.Node(string(name)+"/"+strconv.Itoa(i+1)))
+	}
+	s.up, s.down = direction{site: s, schedule: policy.Schedule{Reliable: true}}, direction{site: s, schedule: policy.Schedule{Reliable: true}}
+	w.sites[name] = s
+	return s
+}

@@ -1,0 +1,97 @@
+package day
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
+)
+
+// MostDays is the longest that may be simulated.
+const MostDays = 366
+
+// Options change a scenario before it is played. Their zero value changes nothing.
+type Options struct {
+	// Days above 1 plays the phases after the set-up once a day, each at its time whether or not moves are still under way.
+	// Only the last day is measured. A desktop that the set-up does not move is a new one each day, so its first visit stays one.
+	Days int
+
+	// TrueSize multiplies sizes and times by the scenario's time_scale, which leaves the links' load as it is.
+	// Churn then comes evenly through its phase, and not at its start.
+	TrueSize bool
+
+	Commuters, Churn float64 // factors for each group's count, and for the phases' churn
+
+	// Those that are not zero replace the scenario's own keys. Recurring churn is only in phases without moves.
+	RecurringPercent, WrongHints, ScreenKbitS float64
+}
+
+func (o Options) check(s *scenario.Scenario) error {
+	for name, value := range map[string][2]float64{
+		"days": {float64(o.Days), MostDays}, "commuters": {o.Commuters, 100}, "churn": {o.Churn, 100},
+		"recurring percent": {o.RecurringPercent, 100}, "wrong hints": {o.WrongHints, 100}, "screen": {o.ScreenKbitS, 1e6},
+	} {
+		if !(value[0] >= 0 && value[0] <= value[1]) {
+			return fmt.Errorf("%s is %v, and must be from 0 to %v", name, value[0], value[1])
+		}
+	}
+	if o.WrongHints > 0 && len(s.Sites) < 3 {
+		return errors.New("wrong hints need a third site")
+	}
+	var length time.Duration
+	for _, phase := range s.Phases {
+		length += phase.Length * time.Duration(phase.Repeat)
+		for _, f := range phase.Faults {
+			if f.NeedsMove() || f.Every > 0 || !slices.Contains(simulated, f.Kind) {
+				return fmt.Errorf("phase %s: only the faults %v can be simulated, each once, at a time and on a named target", phase.Name, simulated)
+			}
+		}
+	}
+	if o.Days > 1 && length > s.LabTime(24*time.Hour) {
+		return fmt.Errorf("the phases take %v of true time, so they cannot be played once a day", time.Duration(float64(length)*s.TimeScale))
+	}
+	return nil
+}
+
+// apply changes the scenario, and returns the factor for desktops' sizes.
+func (o Options) apply(s *scenario.Scenario) (size float64) {
+	if size = 1; o.TrueSize {
+		size, s.TimeScale = s.TimeScale, 1
+	}
+	stretch := func(times ...*time.Duration) {
+		for _, t := range times {
+			*t = time.Duration(float64(*t) * size)
+		}
+	}
+	for _, g := range s.Groups {
+		g.Count = int(math.Round(float64(g.Count) * cmp.Or(o.Commuters, 1)))
+	}
+	for _, phase := range s.Phases {
+		stretch(&phase.Length, &phase.Deadline)
+		for i := range phase.Churns {
+			c := &phase.Churns[i]
+			stretch(&c.Over)
+			c.MemoryPercent, c.OverlayPercent = min(c.MemoryPercent*cmp.Or(o.Churn, 1), 100), min(c.OverlayPercent*cmp.Or(o.Churn, 1), 100)
+			recurs := o.RecurringPercent > 0 && len(phase.Moves) == 0
+			if recurs {
+				c.RecurringPercent = o.RecurringPercent
+			}
+			if c.Over == 0 && (o.TrueSize || recurs) {
+				c.Over = phase.Length
+			}
+		}
+		for _, m := range phase.Moves {
+			if stretch(&m.At, &m.Over, &m.Notice); phase.Shaped {
+				m.WrongHints = cmp.Or(o.WrongHints, m.WrongHints)
+			}
+		}
+		for _, f := range phase.Faults {
+			stretch(&f.At, &f.For)
+		}
+	}
+	return size
+}

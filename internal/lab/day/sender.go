@@ -1,0 +1,209 @@
+package day
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// A sender copies a desktop from one site to another. It stands for the one in package send.
+type sender struct {
+	desktop *desktop
+	world   *world
+	flow    *flow
+	users   *flow // the screen of a user who waits
+	replica *replica
+
+	refresh  *policy.Refresh // nil until it first copies ahead in a stay
+	prospect *policy.Prospect
+	request  *request
+	look     timer
+
+	ahead float64 // bytes, in this stay
+
+	session   session
+	connected clock.Time
+	round     *round
+	step      timer // the session's opening, or the round's end
+}
+
+type session uint8
+
+const (
+	closed session = iota
+	greeting
+	greeted
+	warming
+	open
+)
+
+// A round is bytes on their way.
+type round struct {
+	bytes  float64
+	choice choice // of a long round, whose pages are read as they go; a short one's were read at once
+	done   func()
+}
+
+func newSender(d *desktop, to *site) *sender {
+	s := &sender{desktop: d, world: d.world}
+	ends := [2]int{d.number, d.number}
+	s.flow, s.users = d.world.newFlow(d.site, to, ends, s.proceed), d.world.newFlow(d.site, to, ends, func() {})
+	return s
+}
+
+// stop ends all that the sender is doing.
+func (s *sender) stop() {
+	s.hangUp()
+	s.look.stop()
+	s.world.close(s.world.now, s.users)
+	s.prospect, s.request = nil, nil
+}
+
+func (s *sender) hangUp() {
+	s.endRound()
+	s.step.stop()
+	s.world.close(s.world.now, s.flow)
+	s.session = closed
+}
+
+// scan brings the desktop up to date, with what has been sent so far.
+func (s *sender) scan() {
+	d := s.desktop
+	s.endRound()
+	d.state.advance(s.world.now)
+	s.replica = d.state.copyAt(s.flow.to, d.whole)
+}
+
+// startRound sends bytes once there is a grant and a session.
+func (s *sender) startRound(r *round) {
+	if s.round = r; s.session == open {
+		s.flow.send(s.world.now, r.bytes)
+	}
+	s.proceed()
+}
+
+// proceed times the next step, at the flow's present rate.
+func (s *sender) proceed() {
+	w, f := s.world, s.flow
+	switch {
+	case s.round == nil || s.session == greeting || s.session == warming:
+	case s.session == closed && (f.rate > 0 || f.soon && s.request != nil):
+		if s.connected = w.now.Add(f.roundTrip()); s.prospect != nil {
+			s.refresh.Opened()
+		}
+		s.pass(greeting, f.roundTrip()+ledgerTime)
+	case f.rate == 0:
+		s.step.stop()
+	case s.session == greeted:
+		s.pass(warming, f.warmUp())
+	default:
+		s.step.set(w, policy.OnLink(int64(f.left)+1, f.rate), func() {
+			done := s.round.done
+			s.endRound()
+			done()
+		})
+	}
+}
+
+// pass spends a time in one stage of opening the session, and goes on to the next.
+func (s *sender) pass(stage session, d time.Duration) {
+	s.session = stage
+	s.step.set(s.world, d, func() {
+		if s.session++; s.round != nil {
+			s.startRound(s.round)
+		}
+	})
+}
+
+func (s *sender) endRound() {
+	r := s.round
+	if s.round = nil; r == nil || s.session != open {
+		return
+	}
+	s.step.stop()
+	sent := r.bytes - s.flow.send(s.world.now, 0)
+	if s.request != nil {
+		s.request.bytes += sent
+	} else {
+		s.ahead += sent
+	}
+	if r.choice != nil {
+		s.desktop.state.deliver(s.replica, r.choice, sent)
+	}
+}
+
+// copyAhead makes the sender keep its standby fresh.
+func (s *sender) copyAhead(p policy.Prospect) {
+	fresh := s.prospect == nil || s.prospect.Worth != p.Worth
+	if s.prospect = &p; s.refresh == nil {
+		s.refresh = &policy.Refresh{Scale: s.world.scale, Memory: s.desktop.memory}
+	}
+	if fresh {
+		s.look.set(s.world, 0, s.lookAhead)
+	}
+}
+
+func (s *sender) lookAhead() {
+	w := s.world
+	if !s.flow.from.uplink.CopyAhead && s.session == closed {
+		s.hangUp()
+		s.look.set(w, policy.ShortestLook, s.lookAhead)
+		return
+	}
+	s.scan()
+	s.refresh.Look(w.wall(), *s.prospect)
+	choices, lack := s.sort()
+	bid, due := s.refresh.Bid(lack)
+	if !due && s.session == closed {
+		s.rest()
+		return
+	}
+	w.want(w.now, s.flow, bid.Need, w.now)
+	s.look.set(w, s.refresh.NextLook(true).Sub(w.wall()), s.lookAhead)
+	s.startRound(&round{bytes: float64(bid.Need.Bytes), choice: choices[bid.Through], done: func() {
+		s.refresh.Closed(w.wall())
+		s.rest()
+	}})
+}
+
+func (s *sender) rest() {
+	s.hangUp()
+	s.look.set(s.world, max(s.refresh.NextLook(false).Sub(s.world.wall()), policy.ShortestLook), s.lookAhead)
+}
+
+// sort returns what goes with each tier, those before it included, and what the standby lacks of each.
+func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
+	st := &s.desktop.state
+	all := make(choice, len(choices)*len(st.pools))
+	for tier := range choices {
+		choices[tier] = all[tier*len(st.pools):][:len(st.pools)]
+	}
+	for i := range st.pools {
+		for k := range levels {
+			for tier := s.tierOf(&st.pools[i], k); tier < policy.Fleeting; tier++ {
+				choices[tier][i] = uint8(k + 1)
+			}
+		}
+	}
+	var before policy.Amount
+	for tier, c := range choices {
+		bytes, pages := st.lack(s.replica, c)
+		lack[tier] = policy.Amount{Pages: int(pages) - before.Pages, Bytes: int64(bytes) - before.Bytes}
+		before = policy.Amount{Pages: int(pages), Bytes: int64(bytes)}
+	}
+	return choices, lack
+}
+
+func (s *sender) tierOf(p *pool, level int) policy.Tier {
+	seen := p.seen(level)
+	return s.refresh.TierOf(typical(s.world.wall(), int(seen), max(s.world.now.Sub(s.desktop.watched)/time.Duration(max(seen, 1)), time.Second)))
+}
+
+// typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.
+func typical(now time.Time, changes int, gap time.Duration) (w policy.Warmth) {
+	for ago := min(changes, 8); ago > 0; ago-- {
+		w = w.Changed(now.Add(gap/2 - time.Duration(ago)*gap))
+	}
+	return w
+}

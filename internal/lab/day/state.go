@@ -1,0 +1,196 @@
+package day
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+// A pool's pages are told apart by how many scans have seen them change: none, one, and so on, with all the rest in the last level.
+const levels = 5
+
+type byLevel [levels]float64 // bytes
+
+// A pool is pages that change alike, each at random. Its size is what they take on the link when all are lacking.
+type pool struct {
+	size, perPage float64 // bytes
+
+	// How often each second a byte is replaced, so that a copy of it is of no more use, and a page changes without that.
+	replaced, touched float64
+
+	// spread replaces more, until a time. If born is set, so many bytes a second are written for the first time, and only those go on being replaced.
+	spread, born float64
+	until        clock.Time
+
+	bytes   byLevel
+	changes float64 // that scans have seen, on average
+}
+
+// A state is a desktop's memory and disk, and what each site's copy holds of them.
+type state struct {
+	pools  []pool
+	copies []*replica
+	at     clock.Time // up to which it has changed
+}
+
+// A replica is what one site holds.
+type replica struct {
+	site  *site
+	still float64   // bytes that it lacks of what does not change, such as all of a first visit
+	holds []byLevel // of each pool
+}
+
+func (s *state) add(p pool) int {
+	p.bytes = byLevel{p.size}
+	s.pools = append(s.pools, p)
+	for _, r := range s.copies {
+		r.holds = append(r.holds, p.bytes)
+	}
+	return len(s.pools) - 1
+}
+
+// advance changes the state as the time since the last scan has. However often a page has changed, a scan sees one change.
+func (s *state) advance(now clock.Time) {
+	elapsed := now.Sub(s.at).Seconds()
+	if elapsed <= 0 {
+		return
+	}
+	for i := range s.pools {
+		p := &s.pools[i]
+		spread := max(min(now, p.until).Sub(s.at), 0).Seconds()
+		replaced := -math.Expm1(-p.replaced*elapsed - p.spread*spread)
+		first := replaced
+		if p.born > 0 && p.bytes[0] > 0 {
+			first = min(p.born*spread/p.bytes[0], 1)
+		}
+		if replaced > 0 || first > 0 || p.touched > 0 {
+			s.change(i, first, replaced, -math.Expm1(-p.touched*elapsed))
+		}
+	}
+	s.at = now
+}
+
+// change replaces a share of a pool's bytes, and touches a share of its pages. The share replaced may differ for those that have yet to change.
+func (s *state) change(i int, first, replaced, touched float64) {
+	p := &s.pools[i]
+	p.bytes.rise(1-(1-first)*(1-touched), 1-(1-replaced)*(1-touched))
+	p.changes += 1 - (1-replaced)*(1-touched)
+	for _, r := range s.copies {
+		held := &r.holds[i]
+		held[0] *= 1 - first
+		for k := 1; k < levels; k++ {
+			held[k] *= 1 - replaced
+		}
+		held.rise(touched, touched)
+	}
+}
+
+func (b *byLevel) rise(first, rest float64) {
+	for k := levels - 2; k >= 0; k-- {
+		moved := b[k] * rest
+		if k == 0 {
+			moved = b[k] * first
+		}
+		b[k], b[k+1] = b[k]-moved, b[k+1]+moved
+	}
+}
+
+func (b *byLevel) sum() (bytes float64) {
+	for _, n := range b {
+		bytes += n
+	}
+	return bytes
+}
+
+// forget starts the count of changes again, as a new host does.
+func (s *state) forget() {
+	for i := range s.pools {
+		p := &s.pools[i]
+		p.bytes, p.changes = byLevel{p.size}, 0
+		for _, r := range s.copies {
+			r.holds[i] = byLevel{r.holds[i].sum()}
+		}
+	}
+}
+
+// copyAt returns a site's copy. If there is none, it makes one that lacks so many bytes of what does not change, and is up to date with the rest.
+func (s *state) copyAt(at *site, whole float64) *replica {
+	for _, r := range s.copies {
+		if r.site == at {
+			return r
+		}
+	}
+	r := &replica{site: at, still: whole}
+	for _, p := range s.pools {
+		r.holds = append(r.holds, p.bytes)
+	}
+	s.copies = append(s.copies, r)
+	return r
+}
+
+// seen returns how many changes scans have seen in the pages of a level.
+func (p *pool) seen(level int) float64 {
+	if level == levels-1 {
+		return max(float64(level), p.changes)
+	}
+	return float64(level)
+}
+
+// gap returns the mean time between two changes of a page.
+func (p *pool) gap() time.Duration {
+	return time.Duration(min(1/(p.replaced+p.touched), 1e9) * float64(time.Second))
+}
+
+// A choice says how many of each pool's levels to send, from the first.
+type choice []uint8
+
+// lack returns the bytes and pages of a choice that a copy lacks, or with a nil choice all.
+func (s *state) lack(r *replica, c choice) (bytes, pages float64) {
+	bytes, pages = r.still, r.still/textBytes
+	for i := range s.pools {
+		p := &s.pools[i]
+		for k := range c.levels(i) {
+			lacking := max(p.bytes[k]-r.holds[i][k], 0)
+			bytes, pages = bytes+lacking, pages+lacking/p.perPage
+		}
+	}
+	return bytes, pages
+}
+
+func (c choice) levels(pool int) int {
+	switch {
+	case c == nil:
+		return levels
+	case pool < len(c):
+		return int(c[pool])
+	}
+	return 0
+}
+
+// deliver gives a copy so many bytes of a choice, evenly.
+func (s *state) deliver(r *replica, c choice, bytes float64) {
+	lacking, _ := s.lack(r, c)
+	if lacking <= 0 {
+		return
+	}
+	share := min(bytes/lacking, 1)
+	r.still *= 1 - share
+	for i := range s.pools {
+		for k := range c.levels(i) {
+			r.holds[i][k] += share * (s.pools[i].bytes[k] - r.holds[i][k])
+		}
+	}
+}
+
+// replace gives a pool another size and other rates.
+func (s *state) replace(i int, next pool) {
+	p := &s.pools[i]
+	for k := range levels {
+		p.bytes[k] *= next.size / p.size
+		for _, r := range s.copies {
+			r.holds[i][k] *= next.size / p.size
+		}
+	}
+	p.size, p.perPage, p.replaced, p.touched = next.size, next.perPage, next.replaced, next.touched
+}

@@ -1,0 +1,88 @@
+// Package day plays whole days of moves through package policy, on a virtual clock.
+//
+// Desktops and links are byte counts. The decisions are the product's own: the same schedules, claims, refreshes
+// and moves that a node runs. What is modelled is how desktops change, and how long the network takes to answer.
+// Loss, queues and the machines' cores and disks are left out, so a run says nothing of freezes or promises.
+package day
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// A world is some sites and desktops, and the events that are still to come.
+type world struct {
+	scale policy.Scale
+	due   time.Duration // from a request until it is late
+	zero  time.Time     // on the wall, when the clock read zero
+
+	now    clock.Time
+	events events
+	seq    uint64
+
+	network
+	sites map[cluster.Site]*site
+}
+
+func newWorld(start time.Time, scale policy.Scale, due time.Duration) *world {
+	const running = time.Hour // a clock.Time of zero means none
+	return &world{scale: scale, due: due, zero: start.Add(-running), now: clock.Time(running), sites: map[cluster.Site]*site{}}
+}
+
+func (w *world) wall() time.Time { return w.zero.Add(time.Duration(w.now)) }
+
+// after does something later. Events of one instant happen in the order of these calls.
+func (w *world) after(d time.Duration, do func()) {
+	w.seq++
+	heap.Push(&w.events, event{w.now.Add(max(d, 0)), w.seq, do})
+}
+
+// runUntil plays the events up to a time, and then any more that it takes for done to hold.
+func (w *world) runUntil(end clock.Time, done func() bool) {
+	for w.settle(w.now); len(w.events) > 0 && (w.events[0].at <= end || !done()); w.settle(w.now) {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = max(w.now, end)
+}
+
+// A timer has at most one event to come.
+type timer struct{ serial uint64 }
+
+func (t *timer) set(w *world, d time.Duration, do func()) {
+	t.stop()
+	serial := t.serial
+	w.after(d, func() {
+		if t.serial == serial {
+			do()
+		}
+	})
+}
+
+func (t *timer) stop() { t.serial++ }
+
+type event struct {
+	at  clock.Time
+	seq uint64
+	do  func()
+}
+
+type events []event
+
+func (e events) Len() int { return len(e) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].seq < e[j].seq
+}
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
