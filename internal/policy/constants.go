@@ -224,3 +224,17 @@ const (
 	// A move takes this many round trips, and this long in ledgers and processes, besides its rounds.
 	overheadTrips, overhead = 10, 150 * time.Millisecond
 )
+
+// Checkpoints of a standby's disk.
+const (
+	// On an idle link a standby gets one as soon as its blocks come to checkpointRate, within these bounds.
+	// The soonest is less than confirmEvery, so that one session serves both.
+	soonestCheckpoint, latestCheckpoint = 45 * time.Second, 15 * time.Minute
+	checkpointRate                      = 16 << 10
+
+	// checkpointTrickle is the most that they take of a busy link, before encoding. For 300 standbys that is 0.6% of 100 Mbit/s.
+	checkpointTrickle = 256
+
+	// CheckpointBatch is how many blocks are read at one moment.
+	CheckpointBatch = 1024
+)

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
@@ -120,4 +126,66 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 		}
 	})
 	require.Subset(t, w.having("alice"), w.Nodes(south))
+}
+
+// Copying ahead leaves out the blocks that never settle, and sends later ones that do. So the standby's own disk is a mixture when the site ends.
+func TestADiskThatNeverRestsIsRecoveredAsItWasAtOneMoment(t *testing.T) {
+	const slots, stride = 64, 37 // write n goes to block n*stride % slots
+	w := onLoopback(t)
+	m := w.idle("alice").open(baseImage(baseKey))
+	write := func(disk []byte, n int) (block []byte, off int64) {
+		block = page.At(disk, n*stride%slots)
+		_, _ = rand.NewChaCha8([32]byte{byte(n), byte(n >> 8), byte(n >> 16)}).Read(block)
+		binary.BigEndian.PutUint64(block, uint64(n))
+		return block, int64(n * stride % slots * page.Size)
+	}
+	var acknowledged []time.Time
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	first := make(chan struct{})
+	writer.Go(func() {
+		for n, disk := 0, slices.Clone(m.want); clock.Sleep(ctx, 5*time.Millisecond) == nil; n++ {
+			if block, off := write(disk, n); m.device.WriteAt(ctx, block, off) != nil {
+				return
+			}
+			if acknowledged = append(acknowledged, time.Now()); n == slots {
+				close(first)
+			}
+		}
+	})
+	<-first
+	w.must("prepare", "alice", "south")
+	m.checkpointed(south, time.Now())
+	before, late := m.standbyRoot(south), make([]byte, 64*page.Size)
+	_, _ = m.source.Read(late)
+	require.NoError(t, m.device.WriteAt(w.soon(), late, slots*page.Size))
+	lateAt := time.Now()
+	w.eventually(func(c *assert.CollectT) { assert.NotEqual(c, before, m.standbyRoot(south)) })
+	w.hit(w.Kill, w.Nodes(north)...)
+	stop()
+	writer.Wait()
+
+	w.must("site", "declare-lost", "north", "--yes")
+	asOf := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes").GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetAsOf().AsTime()
+	m = m.desktop.open(baseImage(baseKey))
+	got, last := make([]byte, slots*page.Size), 0
+	require.NoError(t, m.device.ReadAt(w.soon(), got, 0))
+	for i := range slots {
+		last = max(last, int(binary.BigEndian.Uint64(page.At(got, i))))
+	}
+	require.Less(t, last, len(acknowledged)+1)
+	require.True(t, last+1 >= len(acknowledged) || acknowledged[last+1].After(asOf), "a write from before the checkpoint's time is missing")
+	for n := range last + 1 {
+		write(m.want, n)
+	}
+	if asOf.After(lateAt) { // only on a machine so slow that a second checkpoint came first
+		copy(m.want[slots*page.Size:], late)
+	}
+	m.compare()
+}
+
+func (d *desktop) standbyRoot(site cluster.Site) []byte {
+	answer, err := d.Client(d.Nodes(site)[0]).ListStandbys(d.soon(), &apiv1.ListStandbysRequest{Name: d.name, ThisSite: true})
+	require.NoError(d.t, err)
+	return answer.GetContent().GetDiskRoot()
 }

@@ -15,6 +15,9 @@ import (
 func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	s := t.sender
 	need, due, err := t.look(ctx)
+	if err == nil {
+		need, due = t.orCheckpoint(need, due)
+	}
 	if err != nil || !due && t.session == nil {
 		return err
 	}
@@ -32,6 +35,9 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 		}
 	}
 	if err := t.sendRound(turn, policy.Round{Ahead: true}); err != nil {
+		return err
+	}
+	if err := t.checkpoint(turn); err != nil {
 		return err
 	}
 	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth})

@@ -39,6 +39,8 @@ type sender struct {
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
 
+	checkpoints policy.Checkpoints
+
 	mu       sync.Mutex
 	goal     goal
 	withdraw context.CancelFunc // ends the transfer under way
@@ -55,6 +57,7 @@ func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 	}
 	s.ctx, s.cancel = context.WithCancel(d.ctx)
 	s.lag.Store(new(Lag))
+	s.checkpoints = policy.NewCheckpoints(time.Now(), s.mirror.Known())
 	s.tracker.from, s.tracker.to = m.cfg.Self.Site(), to.site
 	s.tracker.reset(g)
 	return s

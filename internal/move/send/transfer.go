@@ -29,6 +29,8 @@ type transfer struct {
 	replicas []cluster.Node // at the receiver
 	loading  bool           // the receiver has been asked to load the memory
 
+	levelling bool // its only work is a checkpoint
+
 	plan  plan
 	spent [protocol.Volumes]tally
 }

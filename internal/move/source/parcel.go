@@ -42,6 +42,11 @@ func (s *Source) pack(ctx context.Context, theirs *contents, v protocol.Volume, 
 	if err != nil {
 		return nil, err
 	}
+	return s.parcel(theirs, v, numbers, hashes, content)
+}
+
+// parcel is pack for pages that have been read.
+func (s *Source) parcel(theirs *contents, v protocol.Volume, numbers []page.Number, hashes []page.Hash, content []byte) (*Parcel, error) {
 	p := &Parcel{volume: v, numbers: numbers, hashes: hashes, pages: make([]codec.Page, len(numbers)), content: content, olds: page.Borrow(len(numbers))}
 	held := theirs.trees[v]
 	return p, parallel.Chunks(len(numbers), readChunk, func(from, to int) error {

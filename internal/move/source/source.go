@@ -174,15 +174,20 @@ func (s *Source) read(ctx context.Context, v protocol.Volume, numbers []page.Num
 		}
 		return s.cfg.Site.ReadReplica(ctx, s.overlay, func(st *store.Store) error {
 			blocks, err := st.Get(numbers[from:to])
-			for i, block := range blocks {
-				if hashes[from+i] = block.Hash; block.Hash == page.Absent {
-					clear(page.At(buf, i))
-				}
-				err = errors.Join(err, block.Unpack(page.At(buf, i)))
-			}
-			return err
+			return errors.Join(err, unpack(blocks, hashes[from:to], buf))
 		})
 	})
+}
+
+// unpack fills in the blocks' hashes and their content, end to end.
+func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error) {
+	for i, block := range blocks {
+		if hashes[i] = block.Hash; block.Hash == page.Absent {
+			clear(page.At(content, i))
+		}
+		err = errors.Join(err, block.Unpack(page.At(content, i)))
+	}
+	return err
 }
 
 // Leave follows a move away. It audits the paused memory in full against the tree that the cutover
