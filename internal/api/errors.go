@@ -38,6 +38,8 @@ var codes = []struct {
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},
 	{ledger.ErrTooFew, connect.CodeFailedPrecondition},
 	{ledger.ErrStoppedByOperator, connect.CodePermissionDenied},
+	{ledger.ErrNotStopped, connect.CodeFailedPrecondition},
+	{ledger.ErrShrinks, connect.CodeInvalidArgument},
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},

@@ -39,6 +39,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.create", "from image "+c.Spec.Image)
 	case ledger.SetPower:
 		return event(either(c.On, "desktop.start", "desktop.stop"), "")
+	case ledger.SetHardware:
+		return event("desktop.set", describeHardware(c))
 	case ledger.Wake:
 		return event("desktop.start", "after it had powered off")
 	case ledger.Trash:

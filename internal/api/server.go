@@ -50,6 +50,9 @@ type Config struct {
 	Guests   map[string]guest.Driver
 	Log      *slog.Logger
 
+	// BesideOlder reports whether some node of the cluster is known to run the release before.
+	BesideOlder func() bool
+
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration
 

@@ -112,7 +112,7 @@ func (s *server) imageUses() ([]*apiv1.ListLayersResponse_Use, error) {
 		uses[version(image)] = &apiv1.ListLayersResponse_Use{Image: image, Named: true}
 	}
 	for _, v := range s.residentViews(func(*ledger.Desktop) bool { return true }) {
-		image := describeImage(v.Spec.Image, v.Site, ledger.Image{Layers: v.Spec.Layers, Size: v.Spec.DiskBytes})
+		image := describeImage(v.Spec.Image, v.Site, ledger.Image{Layers: v.Spec.Layers, Size: v.Spec.DiskBytes - v.Spec.Grown})
 		key := version(image)
 		if uses[key] == nil {
 			uses[key] = &apiv1.ListLayersResponse_Use{Image: image}

@@ -16,7 +16,7 @@ import (
 )
 
 func newDesktopCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "desktop", Short: "Create, inspect, start, stop, assign, pin, export, delete and restore desktops"}
+	cmd := &cobra.Command{Use: "desktop", Short: "Create, inspect, start, stop, resize, assign, pin, export, delete and restore desktops"}
 	cmd.AddCommand(
 		newDesktopCreateCommand(),
 		newDesktopBulkCommand(),
@@ -31,6 +31,7 @@ func newDesktopCommand() *cobra.Command {
 				return api.StartDesktop(ctx, &apiv1.StartDesktopRequest{Name: name})
 			}),
 		newDesktopStopCommand(),
+		newDesktopSetCommand(),
 		newDesktopAssignCommand(),
 		newDesktopPinCommand(),
 		newDesktopUnpinCommand(),

@@ -122,7 +122,7 @@ func (v *inventory) check(s step) error {
 func (s step) checkExisting() error {
 	d, w := s.existing, s.wish
 	differs := func(has, asked string) error {
-		return fmt.Errorf("desktop %s exists with %s, not %s: that cannot be changed, so correct the row or the flag", s.Name, has, asked)
+		return fmt.Errorf("desktop %s exists with %s, not %s: correct the row or the flag, or for memory and CPUs see 'desktop set'", s.Name, has, asked)
 	}
 	switch {
 	case d.GetDeletion() != nil:

@@ -23,7 +23,7 @@ func suggest(err error, typed string, known []string) error {
 	var nearest []string
 	least := min(len(strings.TrimLeft(typed, "-"))/2, 2)
 	for _, word := range known {
-		switch d := levenshtein.ComputeDistance(strings.ToLower(typed), strings.ToLower(word)); {
+		switch d := distance(strings.ToLower(typed), strings.ToLower(word)); {
 		case d < least:
 			nearest, least = []string{word}, d
 		case d == least && len(nearest) < maxSuggestions:
@@ -34,6 +34,15 @@ func suggest(err error, typed string, known []string) error {
 		return err
 	}
 	return suggestion(err, nearest...)
+}
+
+// distance counts slips of the fingers. Two letters that have changed places are one.
+func distance(a, b string) int {
+	d := levenshtein.ComputeDistance(a, b)
+	if d == 2 && slices.Equal(slices.Sorted(slices.Values([]rune(a))), slices.Sorted(slices.Values([]rune(b)))) {
+		return 1
+	}
+	return d
 }
 
 func suggestion(err error, words ...string) error {

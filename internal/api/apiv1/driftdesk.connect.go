@@ -103,6 +103,9 @@ const (
 	// DriftdeskServiceStopDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// StopDesktop RPC.
 	DriftdeskServiceStopDesktopProcedure = "/driftdesk.v1.DriftdeskService/StopDesktop"
+	// DriftdeskServiceSetHardwareProcedure is the fully-qualified name of the DriftdeskService's
+	// SetHardware RPC.
+	DriftdeskServiceSetHardwareProcedure = "/driftdesk.v1.DriftdeskService/SetHardware"
 	// DriftdeskServiceDeleteDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// DeleteDesktop RPC.
 	DriftdeskServiceDeleteDesktopProcedure = "/driftdesk.v1.DriftdeskService/DeleteDesktop"
@@ -272,6 +275,8 @@ type DriftdeskServiceClient interface {
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
+	// Changes a stopped desktop's memory or CPUs, or grows its disk.
+	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. Its user's live tokens open it, as after AssignDesktop.
@@ -509,6 +514,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceStopDesktopProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("StopDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		setHardware: connect.NewClient[SetHardwareRequest, SetHardwareResponse](
+			httpClient,
+			baseURL+DriftdeskServiceSetHardwareProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("SetHardware")),
 			connect.WithClientOptions(opts...),
 		),
 		deleteDesktop: connect.NewClient[DeleteDesktopRequest, DeleteDesktopResponse](
@@ -780,6 +791,7 @@ type driftdeskServiceClient struct {
 	getDesktop        *connect.Client[GetDesktopRequest, GetDesktopResponse]
 	startDesktop      *connect.Client[StartDesktopRequest, StartDesktopResponse]
 	stopDesktop       *connect.Client[StopDesktopRequest, StopDesktopResponse]
+	setHardware       *connect.Client[SetHardwareRequest, SetHardwareResponse]
 	deleteDesktop     *connect.Client[DeleteDesktopRequest, DeleteDesktopResponse]
 	restoreDesktop    *connect.Client[RestoreDesktopRequest, RestoreDesktopResponse]
 	eraseDesktop      *connect.Client[EraseDesktopRequest, EraseDesktopResponse]
@@ -1024,6 +1036,15 @@ func (c *driftdeskServiceClient) StartDesktop(ctx context.Context, req *StartDes
 // StopDesktop calls driftdesk.v1.DriftdeskService.StopDesktop.
 func (c *driftdeskServiceClient) StopDesktop(ctx context.Context, req *StopDesktopRequest) (*StopDesktopResponse, error) {
 	response, err := c.stopDesktop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetHardware calls driftdesk.v1.DriftdeskService.SetHardware.
+func (c *driftdeskServiceClient) SetHardware(ctx context.Context, req *SetHardwareRequest) (*SetHardwareResponse, error) {
+	response, err := c.setHardware.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1425,6 +1446,8 @@ type DriftdeskServiceHandler interface {
 	// Ends a desktop's process. Its disk stays, and its memory is lost. A virtual machine is first asked to shut down,
 	// and if it does not in time, the call fails with FAILED_PRECONDITION and leaves it running.
 	StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error)
+	// Changes a stopped desktop's memory or CPUs, or grows its disk.
+	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
 	// Brings a deleted desktop back, stopped. Its user's live tokens open it, as after AssignDesktop.
@@ -1658,6 +1681,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceStopDesktopProcedure,
 		svc.StopDesktop,
 		connect.WithSchema(driftdeskServiceMethods.ByName("StopDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceSetHardwareHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceSetHardwareProcedure,
+		svc.SetHardware,
+		connect.WithSchema(driftdeskServiceMethods.ByName("SetHardware")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceDeleteDesktopHandler := connect.NewUnaryHandlerSimple(
@@ -1950,6 +1979,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceStartDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceStopDesktopProcedure:
 			driftdeskServiceStopDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceSetHardwareProcedure:
+			driftdeskServiceSetHardwareHandler.ServeHTTP(w, r)
 		case DriftdeskServiceDeleteDesktopProcedure:
 			driftdeskServiceDeleteDesktopHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRestoreDesktopProcedure:
@@ -2133,6 +2164,10 @@ func (UnimplementedDriftdeskServiceHandler) StartDesktop(context.Context, *Start
 
 func (UnimplementedDriftdeskServiceHandler) StopDesktop(context.Context, *StopDesktopRequest) (*StopDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.StopDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.SetHardware is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error) {

@@ -7183,6 +7183,129 @@ func (x *StopDesktopResponse) GetDesktop() *Desktop {
 	return nil
 }
 
+// Each field that is zero leaves its part as it is.
+type SetHardwareRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MemoryBytes uint64                 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Only for a qemu guest.
+	Cpus uint32 `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// Rounded up to whole blocks of 4 KiB, and no less than it is.
+	DiskBytes     uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHardwareRequest) Reset() {
+	*x = SetHardwareRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHardwareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHardwareRequest) ProtoMessage() {}
+
+func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
+func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+}
+
+func (x *SetHardwareRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetHardwareRequest) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *SetHardwareRequest) GetCpus() uint32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *SetHardwareRequest) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *SetHardwareRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+type SetHardwareResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHardwareResponse) Reset() {
+	*x = SetHardwareResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHardwareResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHardwareResponse) ProtoMessage() {}
+
+func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
+func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+}
+
+func (x *SetHardwareResponse) GetDesktop() *Desktop {
+	if x != nil {
+		return x.Desktop
+	}
+	return nil
+}
+
 type DeleteDesktopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -7196,7 +7319,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7208,7 +7331,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7221,7 +7344,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -7257,7 +7380,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7269,7 +7392,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7282,7 +7405,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -7309,7 +7432,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7321,7 +7444,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7334,7 +7457,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -7360,7 +7483,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7372,7 +7495,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7385,7 +7508,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -7405,7 +7528,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7417,7 +7540,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7430,7 +7553,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -7457,7 +7580,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7469,7 +7592,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7482,7 +7605,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -7502,7 +7625,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7514,7 +7637,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7527,7 +7650,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -7548,7 +7671,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7560,7 +7683,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7573,7 +7696,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -7609,7 +7732,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7621,7 +7744,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7634,7 +7757,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -7673,7 +7796,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7685,7 +7808,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7698,7 +7821,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -7714,7 +7837,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7726,7 +7849,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7739,7 +7862,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -7772,7 +7895,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7784,7 +7907,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7797,7 +7920,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 type ExportDiskRequest struct {
@@ -7809,7 +7932,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7821,7 +7944,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7834,7 +7957,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -7856,7 +7979,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +7991,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +8004,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -7918,7 +8041,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7930,7 +8053,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7943,7 +8066,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -7976,7 +8099,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7988,7 +8111,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8001,7 +8124,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -8025,7 +8148,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8037,7 +8160,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8050,7 +8173,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -8090,7 +8213,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8102,7 +8225,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8115,7 +8238,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -8136,7 +8259,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8148,7 +8271,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8161,7 +8284,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -8187,7 +8310,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8199,7 +8322,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8212,7 +8335,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -8234,7 +8357,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8246,7 +8369,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8259,7 +8382,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -8292,7 +8415,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8304,7 +8427,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8317,7 +8440,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -8338,7 +8461,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8350,7 +8473,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8363,7 +8486,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -8395,7 +8518,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8407,7 +8530,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8420,7 +8543,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 // A field that is not set stays as it is.
@@ -8437,7 +8560,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8449,7 +8572,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8462,7 +8585,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -8496,7 +8619,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8508,7 +8631,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8521,7 +8644,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -8549,7 +8672,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8561,7 +8684,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8574,7 +8697,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -8624,7 +8747,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8636,7 +8759,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8649,7 +8772,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -8779,7 +8902,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8791,7 +8914,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8804,7 +8927,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *Drain) GetTarget() string {
@@ -8919,7 +9042,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8931,7 +9054,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8944,7 +9067,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -8977,7 +9100,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8989,7 +9112,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9002,7 +9125,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -9022,7 +9145,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9034,7 +9157,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9047,7 +9170,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -9065,7 +9188,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9077,7 +9200,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9090,7 +9213,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 type ListDrainsRequest struct {
@@ -9105,7 +9228,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9117,7 +9240,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9130,7 +9253,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -9159,7 +9282,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9171,7 +9294,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9184,7 +9307,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -9222,7 +9345,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9234,7 +9357,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9247,7 +9370,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -9282,7 +9405,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9294,7 +9417,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9307,7 +9430,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -9339,7 +9462,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9351,7 +9474,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9364,7 +9487,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -9410,7 +9533,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9422,7 +9545,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9435,7 +9558,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 type AssignDesktopRequest struct {
@@ -9450,7 +9573,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9462,7 +9585,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9475,7 +9598,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -9508,7 +9631,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9520,7 +9643,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9533,7 +9656,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -9556,7 +9679,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9568,7 +9691,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9581,7 +9704,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -9621,7 +9744,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9633,7 +9756,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9646,7 +9769,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -9670,7 +9793,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9682,7 +9805,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9695,7 +9818,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -9739,7 +9862,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9751,7 +9874,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9764,7 +9887,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -9798,7 +9921,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9810,7 +9933,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9823,7 +9946,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -9843,7 +9966,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9855,7 +9978,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9868,7 +9991,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -9896,7 +10019,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9908,7 +10031,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9921,7 +10044,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -9949,7 +10072,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9961,7 +10084,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9974,7 +10097,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -10006,7 +10129,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10018,7 +10141,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10031,7 +10154,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -10081,7 +10204,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10093,7 +10216,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10106,7 +10229,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -10132,7 +10255,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10144,7 +10267,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10157,7 +10280,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -10176,7 +10299,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10188,7 +10311,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10201,7 +10324,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -10225,7 +10348,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10237,7 +10360,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10250,7 +10373,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *Gateway) GetNode() string {
@@ -10286,7 +10409,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10298,7 +10421,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10311,7 +10434,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -10340,7 +10463,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10352,7 +10475,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10365,7 +10488,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -10407,7 +10530,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10419,7 +10542,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10432,7 +10555,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -10496,7 +10619,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10508,7 +10631,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10521,7 +10644,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -10582,7 +10705,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10594,7 +10717,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10607,7 +10730,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -10626,7 +10749,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10638,7 +10761,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10651,7 +10774,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -10671,7 +10794,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10683,7 +10806,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10696,7 +10819,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -10719,7 +10842,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10731,7 +10854,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10744,7 +10867,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -10780,7 +10903,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10792,7 +10915,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10805,7 +10928,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -10832,7 +10955,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10844,7 +10967,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10857,7 +10980,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -10878,7 +11001,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10890,7 +11013,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10903,7 +11026,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -10930,7 +11053,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10942,7 +11065,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10955,7 +11078,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -10980,7 +11103,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10992,7 +11115,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11005,7 +11128,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 // What one site knows of a name.
@@ -11023,7 +11146,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11035,7 +11158,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11048,7 +11171,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -11092,7 +11215,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11104,7 +11227,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11117,7 +11240,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -11150,7 +11273,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11162,7 +11285,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11175,7 +11298,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -11195,7 +11318,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11207,7 +11330,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11220,7 +11343,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -11239,7 +11362,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11251,7 +11374,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11264,7 +11387,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -11285,7 +11408,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11297,7 +11420,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11338,7 +11461,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11350,7 +11473,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11399,7 +11522,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11411,7 +11534,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11460,7 +11583,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11472,7 +11595,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11517,7 +11640,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11529,7 +11652,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11542,7 +11665,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -11596,7 +11719,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11608,7 +11731,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11621,7 +11744,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -11669,7 +11792,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11681,7 +11804,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11694,7 +11817,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -11724,7 +11847,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11736,7 +11859,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11749,7 +11872,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -12337,6 +12460,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x92\x01\n" +
+	"\x12SetHardwareRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
+	"\x04cpus\x18\x03 \x01(\rR\x04cpus\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
+	"\x13SetHardwareResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -12673,7 +12805,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xda*\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\xae+\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12O\n" +
 	"\n" +
@@ -12705,7 +12837,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"GetDesktop\x12\x1f.driftdesk.v1.GetDesktopRequest\x1a .driftdesk.v1.GetDesktopResponse\x12U\n" +
 	"\fStartDesktop\x12!.driftdesk.v1.StartDesktopRequest\x1a\".driftdesk.v1.StartDesktopResponse\x12R\n" +
-	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12X\n" +
+	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12R\n" +
+	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
 	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12U\n" +
 	"\fEraseDesktop\x12!.driftdesk.v1.EraseDesktopRequest\x1a\".driftdesk.v1.EraseDesktopResponse\x12R\n" +
@@ -12770,7 +12903,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 174)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 176)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -12872,103 +13005,105 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*StartDesktopResponse)(nil),       // 97: driftdesk.v1.StartDesktopResponse
 	(*StopDesktopRequest)(nil),         // 98: driftdesk.v1.StopDesktopRequest
 	(*StopDesktopResponse)(nil),        // 99: driftdesk.v1.StopDesktopResponse
-	(*DeleteDesktopRequest)(nil),       // 100: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 101: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 102: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 103: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 104: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 105: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 106: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 107: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 108: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 109: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 110: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 111: driftdesk.v1.SiteSilent
-	(*ExportDiskRequest)(nil),          // 112: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 113: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 114: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 115: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 116: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 117: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 118: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 119: driftdesk.v1.WatchMoveResponse
-	(*CancelMoveRequest)(nil),          // 120: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 121: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 122: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 123: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 124: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 125: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 126: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 127: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 128: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 129: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 130: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 131: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 132: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 133: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 134: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 135: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 136: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 137: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 138: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 139: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 140: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 141: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 142: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 143: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 144: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 145: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 146: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 147: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 148: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 149: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 150: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 151: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 152: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 153: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 154: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 155: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 156: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 157: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 158: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 159: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 160: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 161: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 162: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 163: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 164: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 165: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 166: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 167: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 168: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 169: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 170: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 171: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 172: driftdesk.v1.LinkLoad.FromSitesEntry
-	(*ListLayersResponse_Holding)(nil), // 173: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 174: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 175: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 176: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 177: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 178: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 179: driftdesk.v1.Readiness.Reason
-	(*Recoveries_Recovery)(nil),        // 180: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 181: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 182: google.protobuf.Duration
+	(*SetHardwareRequest)(nil),         // 100: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 101: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 102: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 103: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 104: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 105: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 106: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 107: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 108: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 109: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 110: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 111: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 112: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 113: driftdesk.v1.SiteSilent
+	(*ExportDiskRequest)(nil),          // 114: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 115: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 116: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 117: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 118: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 119: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 120: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 121: driftdesk.v1.WatchMoveResponse
+	(*CancelMoveRequest)(nil),          // 122: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 123: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 124: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 125: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 126: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 127: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 128: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 129: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 130: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 131: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 132: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 133: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 134: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 135: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 136: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 137: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 138: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 139: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 140: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 141: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 142: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 143: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 144: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 145: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 146: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 147: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 148: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 149: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 150: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 151: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 152: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 153: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 154: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 155: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 156: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 157: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 158: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 159: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 160: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 161: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 162: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 163: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 164: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 165: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 166: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 167: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 168: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 169: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 170: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 171: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 172: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 173: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 174: driftdesk.v1.LinkLoad.FromSitesEntry
+	(*ListLayersResponse_Holding)(nil), // 175: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 176: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 177: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 178: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 179: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 180: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 181: driftdesk.v1.Readiness.Reason
+	(*Recoveries_Recovery)(nil),        // 182: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 183: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 184: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	181, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	183, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	182, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	181, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	184, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	183, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	181, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	181, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	181, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	183, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	183, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	183, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -12978,88 +13113,88 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
 	29,  // 20: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	181, // 21: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	181, // 22: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	181, // 23: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	181, // 24: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	183, // 21: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	183, // 22: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	183, // 23: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	183, // 24: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 25: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	181, // 26: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	181, // 27: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	181, // 28: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	182, // 29: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	183, // 26: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	183, // 27: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	183, // 28: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	184, // 29: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
 	3,   // 30: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	181, // 31: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	181, // 32: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	182, // 33: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	182, // 34: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	183, // 31: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	183, // 32: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	184, // 33: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	184, // 34: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	65,  // 35: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	65,  // 36: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	182, // 37: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	184, // 37: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	36,  // 38: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	33,  // 39: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	182, // 40: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	184, // 40: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	35,  // 41: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 42: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	182, // 43: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	182, // 44: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	182, // 45: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	182, // 46: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	184, // 43: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	184, // 44: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	184, // 45: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	184, // 46: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 47: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	39,  // 48: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 49: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	34,  // 50: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	172, // 51: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	174, // 51: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	38,  // 52: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 53: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	44,  // 54: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 55: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	34,  // 56: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	29,  // 57: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	181, // 58: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	181, // 59: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	183, // 58: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 59: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	34,  // 60: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	47,  // 61: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	181, // 62: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	182, // 63: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	183, // 62: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	184, // 63: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	48,  // 64: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	48,  // 65: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	182, // 66: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	181, // 67: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	181, // 68: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	181, // 69: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	181, // 70: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	182, // 71: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	184, // 66: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	183, // 67: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 68: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	183, // 69: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	183, // 70: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	184, // 71: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	51,  // 72: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	53,  // 73: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	34,  // 74: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	181, // 75: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	182, // 76: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	183, // 75: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	184, // 76: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	52,  // 77: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	52,  // 78: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	35,  // 79: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	182, // 80: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	182, // 81: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	182, // 82: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	184, // 80: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	184, // 81: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	184, // 82: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	51,  // 83: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	48,  // 84: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
 	57,  // 85: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	56,  // 86: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	181, // 87: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	181, // 88: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	183, // 87: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	183, // 88: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	60,  // 89: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	61,  // 90: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	62,  // 91: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	173, // 92: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	174, // 93: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	181, // 94: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	182, // 95: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	182, // 96: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	181, // 97: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	181, // 98: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	175, // 92: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	176, // 93: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	183, // 94: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	184, // 95: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	184, // 96: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	183, // 97: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 98: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	66,  // 99: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 100: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	175, // 101: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	176, // 102: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	177, // 101: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	178, // 102: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 103: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 104: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 105: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -13074,185 +13209,188 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 114: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	28,  // 115: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 116: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	182, // 117: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	184, // 117: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 118: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	182, // 119: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 120: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 121: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 122: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 123: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 124: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 125: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	177, // 126: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	178, // 127: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 128: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 129: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 130: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	182, // 131: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	182, // 132: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	182, // 133: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	181, // 134: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	128, // 135: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	128, // 136: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	181, // 137: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 138: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 139: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 140: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 141: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 142: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	181, // 143: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	28,  // 144: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	182, // 145: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	153, // 146: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	156, // 147: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	157, // 148: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	181, // 149: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	157, // 150: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	156, // 151: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	156, // 152: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 153: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	180, // 154: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	167, // 155: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	156, // 156: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	167, // 157: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 158: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	57,  // 159: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	179, // 160: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	156, // 161: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 162: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	69,  // 163: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	67,  // 164: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 165: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 166: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 167: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 168: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 169: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 170: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	58,  // 171: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	63,  // 172: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	71,  // 173: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	73,  // 174: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	88,  // 175: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	75,  // 176: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	77,  // 177: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	84,  // 178: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	79,  // 179: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	81,  // 180: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	86,  // 181: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	90,  // 182: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	92,  // 183: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	94,  // 184: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	96,  // 185: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	98,  // 186: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	100, // 187: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	102, // 188: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	104, // 189: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	106, // 190: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	108, // 191: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	112, // 192: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	114, // 193: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	116, // 194: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	118, // 195: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	120, // 196: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	122, // 197: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	124, // 198: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	126, // 199: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	129, // 200: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	131, // 201: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	133, // 202: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	135, // 203: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	137, // 204: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	139, // 205: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	141, // 206: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	143, // 207: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	145, // 208: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	147, // 209: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	149, // 210: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	151, // 211: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 212: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 213: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 214: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 215: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 216: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 217: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 218: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 219: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	154, // 220: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	168, // 221: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	158, // 222: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	165, // 223: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	160, // 224: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	162, // 225: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	170, // 226: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	70,  // 227: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	68,  // 228: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 229: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 230: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 231: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 232: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 233: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 234: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	59,  // 235: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	64,  // 236: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	72,  // 237: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	74,  // 238: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	89,  // 239: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	76,  // 240: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	78,  // 241: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	85,  // 242: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	80,  // 243: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	82,  // 244: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	87,  // 245: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	91,  // 246: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	93,  // 247: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	95,  // 248: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	97,  // 249: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	99,  // 250: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	101, // 251: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	103, // 252: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	105, // 253: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	107, // 254: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	109, // 255: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	113, // 256: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	115, // 257: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	117, // 258: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	119, // 259: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	121, // 260: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	123, // 261: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	125, // 262: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	127, // 263: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	130, // 264: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	132, // 265: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	134, // 266: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	136, // 267: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	138, // 268: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	140, // 269: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	142, // 270: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	144, // 271: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	146, // 272: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	148, // 273: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	150, // 274: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	152, // 275: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 276: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 277: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 278: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 279: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 280: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 281: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 282: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 283: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	155, // 284: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	169, // 285: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	159, // 286: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	166, // 287: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	161, // 288: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	163, // 289: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	171, // 290: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	227, // [227:291] is the sub-list for method output_type
-	163, // [163:227] is the sub-list for method input_type
-	163, // [163:163] is the sub-list for extension type_name
-	163, // [163:163] is the sub-list for extension extendee
-	0,   // [0:163] is the sub-list for field type_name
+	28,  // 119: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	184, // 120: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 121: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 122: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 123: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 124: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 125: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 126: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	179, // 127: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	180, // 128: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 129: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 130: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 131: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	184, // 132: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	184, // 133: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	184, // 134: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	183, // 135: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	130, // 136: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	130, // 137: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	183, // 138: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 139: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 140: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 141: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 142: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 143: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	183, // 144: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	28,  // 145: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	184, // 146: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	155, // 147: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	158, // 148: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	159, // 149: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	183, // 150: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	159, // 151: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	158, // 152: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	158, // 153: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 154: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	182, // 155: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	169, // 156: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	158, // 157: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	169, // 158: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 159: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	57,  // 160: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	181, // 161: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	158, // 162: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 163: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	69,  // 164: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	67,  // 165: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 166: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 167: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 168: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 169: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 170: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 171: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	58,  // 172: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	63,  // 173: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	71,  // 174: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	73,  // 175: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	88,  // 176: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	75,  // 177: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	77,  // 178: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	84,  // 179: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	79,  // 180: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	81,  // 181: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	86,  // 182: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	90,  // 183: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	92,  // 184: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	94,  // 185: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	96,  // 186: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	98,  // 187: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	100, // 188: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	102, // 189: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	104, // 190: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	106, // 191: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	108, // 192: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	110, // 193: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	114, // 194: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	116, // 195: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	118, // 196: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	120, // 197: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	122, // 198: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	124, // 199: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	126, // 200: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	128, // 201: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	131, // 202: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	133, // 203: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	135, // 204: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	137, // 205: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	139, // 206: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	141, // 207: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	143, // 208: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	145, // 209: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	147, // 210: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	149, // 211: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	151, // 212: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	153, // 213: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 214: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 215: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 216: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 217: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 218: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 219: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 220: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 221: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	156, // 222: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	170, // 223: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	160, // 224: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	167, // 225: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	162, // 226: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	164, // 227: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	172, // 228: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	70,  // 229: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	68,  // 230: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 231: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 232: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 233: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 234: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 235: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 236: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	59,  // 237: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	64,  // 238: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	72,  // 239: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	74,  // 240: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	89,  // 241: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	76,  // 242: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	78,  // 243: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	85,  // 244: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	80,  // 245: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	82,  // 246: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	87,  // 247: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	91,  // 248: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	93,  // 249: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	95,  // 250: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	97,  // 251: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	99,  // 252: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	101, // 253: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	103, // 254: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	105, // 255: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	107, // 256: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	109, // 257: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	111, // 258: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	115, // 259: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	117, // 260: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	119, // 261: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	121, // 262: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	123, // 263: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	125, // 264: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	127, // 265: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	129, // 266: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	132, // 267: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	134, // 268: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	136, // 269: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	138, // 270: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	140, // 271: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	142, // 272: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	144, // 273: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	146, // 274: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	148, // 275: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	150, // 276: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	152, // 277: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	154, // 278: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 279: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 280: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 281: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 282: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 283: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 284: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 285: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 286: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	157, // 287: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	171, // 288: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	161, // 289: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	168, // 290: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	163, // 291: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	165, // 292: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	173, // 293: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	229, // [229:294] is the sub-list for method output_type
+	164, // [164:229] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -13266,14 +13404,14 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[117].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   174,
+			NumMessages:   176,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,7 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// A Spec is what never changes about a desktop.
+// A Spec is what a desktop is made of. Only SetHardware changes it.
 type Spec struct {
 	ID          string // in hex; tells it from earlier desktops of the same name
 	Guest       string
@@ -18,7 +18,9 @@ type Spec struct {
 	DiskBytes   int64
 	Image       string
 	Layers      []page.Hash
-	Private     bool `cbor:",omitempty"` // the top layer is the user's own data, and is erased with the desktop
+	Private     bool  `cbor:",omitempty"` // the top layer is the user's own data, and is erased with the desktop
+	Resized     bool  `cbor:",omitempty"` // its memory has had another size
+	Grown       int64 `cbor:",omitempty"` // how much of DiskBytes lies beyond the image
 }
 
 // Presence says whether a site owns a desktop.

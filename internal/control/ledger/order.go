@@ -44,6 +44,7 @@ const (
 	aspectPin
 	aspectCommute
 	aspectMove
+	aspectHardware
 )
 
 // A mark is the latest order that changed an aspect.
@@ -58,12 +59,14 @@ type mark struct {
 func aspects(c Command) (changes aspect, dependsOn []aspect) {
 	switch c := c.(type) {
 	case Trash, Undelete, Erase, Delete:
-		return aspectDeletion, []aspect{aspectDeletion, aspectPower, aspectUser, aspectPin, aspectCommute, aspectMove}
+		return aspectDeletion, []aspect{aspectDeletion, aspectPower, aspectUser, aspectPin, aspectCommute, aspectMove, aspectHardware}
 	case SetPower:
 		if c.On {
 			return aspectPower, []aspect{aspectDeletion, aspectPower}
 		}
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
+	case SetHardware:
+		return aspectHardware, []aspect{aspectDeletion, aspectHardware}
 	case Wake:
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
 	case SetUser:

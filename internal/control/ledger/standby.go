@@ -91,7 +91,10 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged || t.Orphaned(d) {
 		return "", ErrStale
 	}
-	d.Spec, d.Worth, d.Valued = c.Spec, c.Worth, t.now
+	if err := t.respecify(d, c.Spec, c.Sighting); err != nil {
+		return "", err
+	}
+	d.Worth, d.Valued = c.Worth, t.now
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
 }
 

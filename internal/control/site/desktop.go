@@ -35,6 +35,7 @@ type desktop struct {
 
 	replica   *replica.Replica
 	replicaID string // the Spec.ID that it belongs to
+	diskBytes int64  // the DiskBytes that it was opened with
 	unlisted  bool   // the ledger has been told that it is damaged
 
 	host
@@ -147,24 +148,36 @@ func (d *desktop) syncReplica() {
 		d.replica, d.unlisted, d.checkpoints, d.removing[dir] = nil, false, checkpoints{}, true
 		d.again = true
 		r.Close(func() { d.remove(d.name, dir) })
+	case d.diskBytes != rec.Spec.DiskBytes && d.retiring == nil: // it has grown, and is opened again
+		r, dir := d.replica, d.Dir(d.name, d.replicaID)
+		d.replica, d.removing[dir] = nil, true
+		r.Close(func() {
+			delete(d.removing, dir)
+			d.desktop(d.name).reconcile()
+		})
 	}
 }
 
 func (d *desktop) openReplica() {
-	d.replicaID = d.record.Spec.ID
+	d.replicaID, d.diskBytes = d.record.Spec.ID, d.record.Spec.DiskBytes
 	d.replica = replica.Open(replica.Config{
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
 		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
 		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)),
 		MaySpill: func() bool { return d.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
-			return d.record.Spec.ID == d.replicaID && d.record.MayWrite(m, term)
+			return d.replicaFits() && d.record.MayWrite(m, term)
 		},
 		Forfeited: func(rot store.RotError) bool { return d.record.Forfeited && d.record.Rot == rot },
 		Others: func() []cluster.Node {
 			return slices.DeleteFunc(d.record.Copies(), func(n cluster.Node) bool { return n == d.cfg.Self.Node })
 		},
 	})
+}
+
+// replicaFits reports whether the replica was opened for the desktop, and the size of disk, that the record now has.
+func (d *desktop) replicaFits() bool {
+	return d.replicaID == d.record.Spec.ID && d.diskBytes == d.record.Spec.DiskBytes
 }
 
 // sealedOff reports whether the replica must stay as it was at the pause, for a process that has yet to end.
@@ -242,7 +255,7 @@ func (d *desktop) syncWriter() {
 	term, standby, ok := d.role()
 	if d.writer() == nil {
 		d.replica.Resign()
-		if !ok || !d.replica.Usable() || d.replicaID != d.record.Spec.ID {
+		if !ok || !d.replica.Usable() || !d.replicaFits() {
 			return
 		}
 		if d.record.HostedBy(d.cfg.Self) && d.replica.Stamp().Position.Compare(d.record.Floor) < 0 {

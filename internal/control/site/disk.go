@@ -113,7 +113,7 @@ func (a *Agent) Standby(name string, term store.Term) *replica.Replica {
 
 // Replica returns this node's copy of a desktop's disk, or nil if it has none that is usable.
 func (a *Agent) Replica(name string) *replica.Replica {
-	if d := a.desktops[name]; d != nil && d.replica != nil && d.replica.Usable() {
+	if d := a.desktops[name]; d != nil && d.replica != nil && d.replica.Usable() && d.replicaFits() {
 		return d.replica
 	}
 	return nil

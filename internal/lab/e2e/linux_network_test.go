@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/smallguest"
@@ -30,6 +32,7 @@ import (
 var (
 	debianImage = flag.String("debian", "", "an `IMAGE` from deploy/build-debian-image.sh with redis-server and nginx-light, to run in place of the small guest")
 	downloadKiB = flag.Int("download-kib-s", 256, "the `RATE` at which a file is downloaded from the guest while it moves")
+	pauseSource = flag.Bool("pause-source", false, "pause the source's whole node through every cutover of a guest's services, and not only the last")
 	linksSeed   = flag.Uint64("links-seed", 1, "the `SEED` of the links' losses while a guest's services move")
 )
 
@@ -176,8 +179,41 @@ func (s *server) traffic(lasting time.Duration) (ssh net.Conn, end func()) {
 	}
 }
 
+// beacon has the guest send to the outside without a break, and connect again whenever it must. It returns a function that waits until that is heard anew.
+func (s *server) beacon() (goesOn func()) {
+	var heard atomic.Int64
+	s.listenAt(outside.Node(), openPort, func(conn net.Conn) { _, _ = io.Copy(counter{&heard}, conn) })
+	loop := fmt.Sprintf(`sh -c 'while :; do (while echo beacon; do usleep 20000; done) | nc %v %d; done'`, outsideAddress, openPort)
+	if *debianImage != "" {
+		loop = fmt.Sprintf(`bash -c 'exec 3<> <(:); while :; do (while echo beacon; do read -t 0.02 -u 3; done >/dev/tcp/%v/%d); done'`, outsideAddress, openPort)
+	}
+	s.run("setsid " + loop + " </dev/null >/dev/null 2>&1 &")
+	return func() {
+		before := heard.Load()
+		s.eventually(func(c *assert.CollectT) { assert.Greater(c, heard.Load(), before+50) })
+	}
+}
+
+// moveFromPaused pauses the source's whole node as soon as it has released the desktop, and wakes it once the desktop has arrived.
+func (s *server) moveFromPaused(to cluster.Site) *apiv1.Move {
+	source := s.show().GetHost()
+	var heal heal
+	paused := make(chan struct{})
+	s.trap("received Release", nil, func(step) {
+		go func() { // without holding up the destination
+			defer close(paused)
+			heal = s.hit(s.Pause, cluster.Node(source))
+		}()
+	})
+	id := request(s.desktop, to)
+	s.sprung(paused)
+	m := s.ends(id, arrived)
+	s.wakesSilent(cluster.Node(source), heal)
+	return m
+}
+
 func TestAGuestsOwnServicesLastThroughTwentyMoves(t *testing.T) {
-	options := farAndLossy()
+	options := withOutside(farAndLossy())
 	options.Seed = *linksSeed
 	takeTurn(t)
 	s := emptyWorld(t).bootServer(options)
@@ -187,16 +223,22 @@ func TestAGuestsOwnServicesLastThroughTwentyMoves(t *testing.T) {
 	closed.says("port 81: nothing in the guest listens")
 	move(s.desktop, south) // so that both sites have the image and a standby
 
+	heard := s.beacon()
 	ssh, end := s.traffic(150 * time.Second)
 	var added waits
 	for i := range 20 {
 		to := []cluster.Site{north, south}[i%2]
 		usual := requestWhile(t, []net.Conn{ssh}, time.Millisecond, lasting(300*time.Millisecond)).at(0)
-		var freeze, took time.Duration
+		var m *apiv1.Move
 		longest := requestWhile(t, []net.Conn{ssh}, time.Millisecond, func() {
-			began := time.Now()
-			freeze, took = move(s.desktop, to).GetFreeze().AsDuration(), time.Since(began)
+			if *pauseSource || i == 19 {
+				m = s.moveFromPaused(to)
+			} else {
+				m = move(s.desktop, to)
+			}
+			heard()
 		}).at(1)
+		freeze, took := m.GetFreeze().AsDuration(), m.GetEnded().AsTime().Sub(m.GetRequested().AsTime())
 		added = append(added, longest-usual)
 		t.Logf("to %s in %.1f s, with a freeze of %v: an echo usually takes %v, and the move added %v",
 			to, took.Seconds(), freeze.Round(time.Millisecond), usual.Round(time.Millisecond), added[i].Round(time.Millisecond))

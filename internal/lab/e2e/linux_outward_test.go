@@ -23,6 +23,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
@@ -78,8 +79,8 @@ func (w *world) serveNames() {
 	}()
 }
 
-// captureFrom counts the bytes of TCP data that a node's network card sends to the outside from now on, and its attempts to connect there.
-func (w *world) captureFrom(node cluster.Node) (sent func() int) {
+// captureFrom counts the bytes of TCP data that a node's network card sends to the outside, and its attempts to connect there, until end is called.
+func (w *world) captureFrom(node cluster.Node) (end func() int) {
 	const everything = unix.ETH_P_ALL << 8 // in network order
 	var fd int
 	require.NoError(w.t, w.links().Do(node, func() (err error) {
@@ -90,10 +91,7 @@ func (w *world) captureFrom(node cluster.Node) (sent func() int) {
 	capture := os.NewFile(uintptr(fd), "capture")
 	var bytes atomic.Int64
 	var reader sync.WaitGroup
-	w.t.Cleanup(func() {
-		capture.Close()
-		reader.Wait()
-	})
+	w.t.Cleanup(func() { capture.Close() })
 	reader.Go(func() {
 		for buffer := make([]byte, 1<<16); ; {
 			n, err := capture.Read(buffer)
@@ -107,17 +105,38 @@ func (w *world) captureFrom(node cluster.Node) (sent func() int) {
 			}
 		}
 	})
-	return func() int { return int(bytes.Load()) }
+	return func() int {
+		require.NoError(w.t, capture.SetReadDeadline(time.Now().Add(100*time.Millisecond))) // in which it reads what is queued
+		reader.Wait()
+		capture.Close()
+		return int(bytes.Load())
+	}
+}
+
+// wakesSilent ends a fault of the node that has a stale copy, and checks that this sends nothing outward before it has gone.
+func (w *world) wakesSilent(stale cluster.Node, heal heal) {
+	w.t.Helper()
+	copies, sent := w.qemusOn(stale), w.captureFrom(stale)
+	require.NotEmpty(w.t, copies)
+	heal()
+	w.eventually(func(c *assert.CollectT) {
+		assert.False(c, slices.ContainsFunc(w.qemusOn(stale), func(q qemu) bool { return q.pid == copies[0].pid }))
+	})
+	w.whole()
+	require.Zero(w.t, sent(), "the stale copy sent something")
+}
+
+// withOutside adds that machine to a cluster, whose guests may reach its open port and its name server.
+func withOutside(options testbed.Options) testbed.Options {
+	options.Roamers, options.GuestDNS.AddrPort = []network.Roamer{outside}, netip.AddrPortFrom(outsideAddress, namePort)
+	options.GuestAllow = []config.Target{{Range: netip.PrefixFrom(outsideAddress, 32), Port: openPort}}
+	return options
 }
 
 func TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner(t *testing.T) {
-	options := shaped(100)
-	options.Roamers, options.FailoverAfter = []network.Roamer{outside}, 8*time.Second
-	options.GuestDNS.AddrPort = netip.AddrPortFrom(outsideAddress, namePort)
-	options.GuestAllow = []config.Target{
-		{Range: netip.PrefixFrom(outsideAddress, 32), Port: openPort},
-		{Range: netip.MustParsePrefix("10.201.0.0/23")}, // north's and south's LANs
-	}
+	options := withOutside(shaped(100))
+	options.FailoverAfter = 8 * time.Second
+	options.GuestAllow = append(options.GuestAllow, config.Target{Range: netip.MustParsePrefix("10.201.0.0/23")}) // north's and south's LANs
 	takeTurn(t)
 	g := emptyWorld(t).bootLinux(options)
 	require.Equal(t, outsideAddress, g.links().Addr(outside.Node()))
@@ -168,37 +187,17 @@ func TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner(t *testing.T) {
 		before := heard.Load()
 		g.eventually(func(c *assert.CollectT) { assert.Greater(c, heard.Load(), before+1000) })
 	}
-	wakesSilent := func(old cluster.Node, heal heal) {
-		sent := g.captureFrom(old)
-		heal()
-		g.eventually(func(c *assert.CollectT) {
-			assert.False(c, slices.ContainsFunc(g.qemusOn(old), func(q qemu) bool { return q.stopped }))
-			assert.Len(c, g.qemus(), 1)
-		})
-		g.whole()
-		require.Zero(t, sent(), "the stale copy sent something")
-	}
 	run(beacon)
 	sent := g.captureFrom(g.host())
 	goesOn()
 	require.Positive(t, sent(), "the capture is blind")
 
-	t.Log("the source is paused through a cutover")
-	old := g.host()
-	var heal heal
-	trap := g.trap("received Release", nil, func(step) { heal = g.hit(g.Pause, old) })
-	id := request(g.desktop, north)
-	g.sprung(trap)
-	g.ends(id, arrived)
-	goesOn()
-	wakesSilent(old, heal)
-
 	t.Log("the node is paused past a failover, and its QEMU wakes with it")
-	old = g.host()
-	heal = g.hit(g.Pause, old)
+	old := g.host()
+	heal := g.hit(g.Pause, old)
 	g.console.says("rebooted")
 	shell = g.login()
-	wakesSilent(old, heal)
+	g.wakesSilent(old, heal)
 
 	t.Log("the supervisor hangs while QEMU runs on without a lease")
 	run("online; " + beacon)
@@ -208,7 +207,7 @@ func TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner(t *testing.T) {
 	require.NoError(t, syscall.Kill(stale.supervisor, syscall.SIGSTOP))
 	heal = g.hit(g.PauseDaemon, old)
 	g.console.says("rebooted.*rebooted")
-	wakesSilent(old, func() {
+	g.wakesSilent(old, func() {
 		require.NoError(t, syscall.Kill(stale.supervisor, syscall.SIGCONT))
 		heal()
 	})

@@ -98,7 +98,7 @@ func (p *Cache) keepOnly(wanted []*ledger.Desktop) {
 	for name, l := range p.loaders {
 		if l.broken() {
 			p.fail(name, cmp.Or(l.err, errors.New("its process has ended")))
-		} else if slices.ContainsFunc(wanted, func(d *ledger.Desktop) bool { return d.Name == name && d.Spec.ID == l.spec.ID }) {
+		} else if slices.ContainsFunc(wanted, func(d *ledger.Desktop) bool { return d.Name == name && d.Spec.Equal(l.spec) }) {
 			continue
 		}
 		unwanted = append(unwanted, l)
@@ -150,7 +150,7 @@ func (p *Cache) Take(name string, spec ledger.Spec) *Loader {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.loaders[name]
-	if l == nil || l.spec.ID != spec.ID || l.broken() {
+	if l == nil || !l.spec.Equal(spec) || l.broken() {
 		return nil
 	}
 	delete(p.loaders, name)

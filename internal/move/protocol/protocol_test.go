@@ -25,11 +25,14 @@ func TestAHelloMustDescribeAPossibleDesktop(t *testing.T) {
 	require.NoError(t, greeting.Check(ledger.Spec{ID: "0a"}, false), "the site has only heard of it")
 	require.NoError(t, greeting.Check(greeting.Spec, true))
 	require.Error(t, greeting.Check(ledger.Spec{}, true))
+	resized := greeting
+	resized.Spec.MemoryBytes *= 2
+	require.ErrorContains(t, resized.Check(greeting.Spec, true), "not the one")
+	require.NoError(t, resized.Check(greeting.Spec, false), "its own site has changed it, and the ledger judges by the epoch")
 	for want, spoil := range map[string]func(*Hello){
 		"-1 bytes of memory": func(h *Hello) { h.Spec.MemoryBytes = -1 },
 		"of disk":            func(h *Hello) { h.Spec.DiskBytes = math.MaxInt64 },
 		"worth NaN":          func(h *Hello) { h.Worth = math.NaN() },
-		"not the one":        func(h *Hello) { h.Spec.MemoryBytes *= 2 },
 		`"../ann"`:           func(h *Hello) { h.Sighting.Name = "../ann" },
 		`"0a/.."`:            func(h *Hello) { h.Spec.ID = "0a/.." },
 	} {

@@ -120,7 +120,7 @@ func (in *intake) place(ctx context.Context) (cluster.Node, error) {
 
 func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 	h, record := in.hello, in.Site.Record(in.name)
-	known := record.Presence == ledger.Away && record.Spec.ID == h.Spec.ID && len(record.Replicas) > 0
+	known := record.Presence == ledger.Away && record.Spec.Equal(h.Spec) && len(record.Replicas) > 0
 	if h.Worth < ledger.Coming {
 		var live bool
 		in.Site.Do(func() {

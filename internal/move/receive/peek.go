@@ -31,7 +31,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 			answer.Wait = paused.Error()
 		}
 		answer.Lacks = slices.DeleteFunc(slices.Clone(h.Spec.Layers), func(layer page.Hash) bool { return state.Uses(layer) })
-		if record, overlay := state.Desktop(in.name), in.Site.Agent.Replica(in.name); record.Spec.ID == h.Spec.ID && overlay != nil {
+		if record, overlay := state.Desktop(in.name), in.Site.Agent.Replica(in.name); record.Spec.ID == h.Spec.ID && record.Spec.DiskBytes == h.Spec.DiskBytes && overlay != nil {
 			held[protocol.Disk] = overlay.Tree()
 		}
 	})

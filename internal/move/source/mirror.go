@@ -33,7 +33,7 @@ func (p *Pages) Len() int { return len(p[protocol.Disk]) + len(p[protocol.Memory
 func (s *Source) Mirror(to cluster.Site, held protocol.Trees) *Mirror {
 	m := &Mirror{source: s, local: to == s.cfg.Self.Site(), known: true, theirs: contents{trees: held}}
 	for v, size := range [...]int64{protocol.Disk: s.Record.Spec.DiskBytes, protocol.Memory: s.Record.Spec.MemoryBytes} {
-		if held[v] == nil {
+		if held[v] == nil || held[v].Pages() != page.Count(size) {
 			m.theirs.trees[v], m.known = hashtree.New(page.Count(size)), m.known && !m.Covers(protocol.Volume(v))
 		}
 	}

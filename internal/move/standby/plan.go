@@ -42,7 +42,7 @@ func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	speaks := func(n cluster.Node) bool { return s.Nodes[n].Version >= ledger.MendsSince }
 	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up && speaks(n) }
 	m := d.Pending()
-	p := plan{spec: d.Spec, away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self)}
+	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self)}
 	if up(d.Host.Node) {
 		p.host = d.Host.Node
 	}

@@ -163,7 +163,7 @@ func (s *Shelf) holdings() []holding {
 		}
 	})
 	for i, h := range holdings {
-		holdings[i].bytes = sizeOf(dirs[i]) + sizeOf(filepath.Join(s.cfg.Dir, site.Folder(h.record.Name, h.record.Spec.ID)))
+		holdings[i].bytes = sizeOf(dirs[i]) + sizeOf(filepath.Join(s.cfg.Dir, site.Folder(h.record.Name, sized(h.record.Spec).ID)))
 	}
 	return holdings
 }

@@ -143,7 +143,7 @@ func (s *Shelf) TakeInbound(ctx context.Context, name string, spec ledger.Spec, 
 	if err != nil {
 		return nil, nil, err
 	}
-	m, discard := s.slot(name).scratch(spec)
+	m, discard := s.slot(name).scratch(sized(spec))
 	m.image.Store(img)
 	return m, func() {
 		discard()
@@ -162,7 +162,7 @@ func (s *Shelf) TakeIdle(name string, spec ledger.Spec, img *image.Image) (m *Me
 
 // lend opens the copy for the holder of its turn. After an error the turn has been given back.
 func (s *Shelf) lend(sl *slot, spec ledger.Spec, img *image.Image) (m *Memory, release func(), err error) {
-	if m, err = sl.open(spec); err != nil {
+	if m, err = sl.open(sized(spec)); err != nil {
 		sl.release()
 		return nil, nil, err
 	}
@@ -178,7 +178,7 @@ func (s *Shelf) lend(sl *slot, spec ledger.Spec, img *image.Image) (m *Memory, r
 
 // Tree returns the hashes of a desktop's copy, even while that is in use. It returns nil if there is none to be opened.
 func (s *Shelf) Tree(ctx context.Context, name string, spec ledger.Spec) *hashtree.Tree {
-	if m, _ := s.find(name).view(ctx, spec.ID); m != nil {
+	if m, _ := s.find(name).view(ctx, sized(spec).ID); m != nil {
 		if tree := m.Tree(); tree.Pages() == page.Count(spec.MemoryBytes) {
 			return tree
 		}
@@ -190,11 +190,11 @@ func (s *Shelf) Tree(ctx context.Context, name string, spec ledger.Spec) *hashtr
 func (s *Shelf) Erase(name, id string) error {
 	sl := s.slot(name)
 	if sl.try() {
-		if sl.status().id == id {
+		if desktopOf(sl.status().id) == id {
 			sl.remove()
 		}
 		sl.release()
-	} else if sl.status().id == id { // otherwise the turn is a later desktop's, perhaps for good
+	} else if desktopOf(sl.status().id) == id { // otherwise the turn is a later desktop's, perhaps for good
 		return errors.New("its memory is in use")
 	}
 	return cmp.Or(os.RemoveAll(filepath.Join(s.cfg.Dir, site.Folder(name, id))), vfs.OS.SyncDir(s.cfg.Dir))

@@ -48,11 +48,16 @@ func (i *Image) Size() int64 { return int64(i.pages) * page.Size }
 
 // Read fills dst, a whole number of pages, with the blocks from first on, each checked against
 // its CRC. After a *CorruptError dst holds nothing of use, and Library.Ensure mends the layer.
+// Past the end there are zeros, for a disk that has been grown.
 func (i *Image) Read(first page.Number, dst []byte) error {
-	if len(dst)%page.Size != 0 || first.Offset()+int64(len(dst)) > i.Size() {
-		return fmt.Errorf("%d bytes at block %d are not whole blocks of an image that has %d", len(dst), first, i.pages)
+	if len(dst)%page.Size != 0 {
+		return fmt.Errorf("%d bytes at block %d are not whole blocks", len(dst), first)
 	}
-	return read(i.layers, first, dst)
+	inside := min(max(i.Size()-first.Offset(), 0), int64(len(dst)))
+	if clear(dst[inside:]); inside == 0 {
+		return nil
+	}
+	return read(i.layers, first, dst[:inside])
 }
 
 func read(layers []*handle, first page.Number, dst []byte) error {

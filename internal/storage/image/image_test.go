@@ -74,7 +74,9 @@ func TestCostFollowsTheDataNotTheHoles(t *testing.T) {
 	require.NoError(t, image.Read(last-1, got))
 	require.Equal(t, append(make([]byte, page.Size), data...), got)
 	require.Equal(t, page.Zero, image.Hash(layer.End))
-	require.ErrorContains(t, image.Read(last, got), "not whole blocks")
+	end := bytes.Clone(got[page.Size:])
+	require.NoError(t, image.Read(last, got))
+	require.Equal(t, append(end, make([]byte, page.Size)...), got)
 	require.ErrorContains(t, image.Read(0, got[:100]), "not whole blocks")
 }
 

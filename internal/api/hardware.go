@@ -1,0 +1,83 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+)
+
+func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (*apiv1.SetHardwareResponse, error) {
+	return atDesktop(ctx, s, peer.SetHardware, q, func() (*apiv1.SetHardwareResponse, error) {
+		v, err := s.view(q.GetName())
+		if err != nil {
+			return nil, err
+		}
+		set, err := s.hardware(v.Desktop, q)
+		if err == nil {
+			err = s.errIfBesideOlder("changing a desktop's hardware")
+		}
+		if err == nil {
+			err = s.change(ctx, q, set)
+		}
+		d, err := s.describeAfter(v.Name, err)
+		return &apiv1.SetHardwareResponse{Desktop: d}, err
+	})
+}
+
+// hardware returns what a request makes of a desktop, unless that could not boot.
+func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set ledger.SetHardware, _ error) {
+	if q.GetDiskBytes() > maxDisk {
+		return set, invalid("a disk is at most %s", show.Bytes(maxDisk))
+	}
+	set = ledger.SetHardware{
+		Name: d.Name, Args: d.Spec.Args, MemoryBytes: cmp.Or(int64(min(q.GetMemoryBytes(), math.MaxInt64)), d.Spec.MemoryBytes),
+		DiskBytes: cmp.Or(int64(page.Count(int64(q.GetDiskBytes())))*page.Size, d.Spec.DiskBytes),
+	}
+	if q.GetCpus() != 0 {
+		settings, err := qemu.ParseSettings(set.Args)
+		if err != nil || d.Spec.Guest != qemu.Command {
+			return set, invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs", d.Name, d.Spec.Guest)
+		}
+		settings.CPUs = int(q.GetCpus())
+		set.Args = settings.Args()
+	}
+	driver, ok := s.Guests[d.Spec.Guest]
+	if !ok {
+		return set, unavailable("%s cannot run guests of kind %q", s.self, d.Spec.Guest)
+	}
+	if err := driver.Check(guest.Config{ID: d.Spec.ID, Desktop: d.Name, MemoryBytes: set.MemoryBytes, DiskBytes: set.DiskBytes, Args: set.Args}); err != nil {
+		return set, invalid("desktop %s: %w", d.Name, err)
+	}
+	var most int64
+	err := s.read(func(state *ledger.State) {
+		for _, n := range state.Nodes {
+			most = max(most, n.Memory)
+		}
+	})
+	if err == nil && set.MemoryBytes > max(most, d.Spec.MemoryBytes) {
+		err = errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops", s.self.Site(), show.Bytes(uint64(most)))
+	}
+	return set, err
+}
+
+// errIfBesideOlder refuses what would give some node a desktop that its release cannot run.
+func (s *server) errIfBesideOlder(what string) error {
+	if s.BesideOlder() {
+		return errorf(connect.CodeFailedPrecondition, "%s needs every node of the cluster to have been upgraded: 'driftdesk status' shows their releases", what)
+	}
+	return nil
+}
+
+func describeHardware(c ledger.SetHardware) string {
+	return fmt.Sprintf("to %d bytes of memory and %d of disk, with settings %.8s", c.MemoryBytes, c.DiskBytes, guest.ArgsDigest(c.Args))
+}
