@@ -1,0 +1,139 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	. "github.com/driftdesk/driftdesk/tools/audit/history" //nolint:revive // the table is mostly its names
+)
+
+func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
+	type R = *record
+	for _, test := range []struct {
+		name   string
+		change func(R)
+		want   []Rule
+	}{
+		{"a calm run", func(R) {}, nil},
+		{"a crash of the host", R.crash, nil},
+		{"no runs", func(r R) { r.Runs = nil }, []Rule{Evidence}},
+		{"an empty record", func(r R) { r.History = History{} }, []Rule{Evidence}},
+		{"a daemon exits", func(r R) { r.Failures = []Failure{{Rule: Daemons}} }, []Rule{Daemons}},
+
+		{"two are allowed to run", func(r R) { r.Doubles = []Double{{Desktop: "d"}} }, []Rule{OneOwner}},
+		{"the source works on", func(r R) { r.Runs[0] = run("a/1", 0, 10_310) }, []Rule{OneOwner}},
+		{"a new process has the old epoch", func(r R) { r.Stops[0].Epoch = 1 }, []Rule{Epochs}},
+		{"an epoch is shown to fall", func(r R) { r.Sightings[0].Epoch = 3 }, []Rule{Epochs}},
+		{"two hosts share an epoch", func(r R) { r.shown().Epoch = 1 }, []Rule{Epochs}},
+		{"a source in doubt shows the old epoch", func(r R) {
+			r.fault(IsolateSite, "a", 58_000, 60_000)
+			r.Sightings[0].Epoch, r.shown().State, r.shown().Site = 3, Held, "a"
+		}, nil},
+
+		{"a write is lost", func(r R) { r.Accesses[2].Versions[0] = 1 }, []Rule{Disk}},
+		{"a cell is garbled", func(r R) { r.Accesses[2].Versions[0] = Garbled }, []Rule{Disk}},
+		{"a read invents a write", func(r R) { r.Accesses[2].Versions[0] = 3 }, []Rule{Disk}},
+		{"a read invents zeros", func(r R) { r.Accesses[2].Versions[0] = Zeros }, []Rule{Disk}},
+		{"a read finds zeros", func(r R) { r.Accesses[1].Versions[0], r.Accesses[2].Versions[0] = ZeroEvery, Zeros }, nil},
+		{"a read meets a write", func(r R) { r.Accesses[2].Span, r.Accesses[2].Versions[0] = span(2005, 2015), 1 }, nil},
+		{"a read undoes a read", func(r R) {
+			r.Accesses[1].Span = span(19_900, 20_300)
+			r.Accesses = append(r.Accesses, Access{Span: span(20_100, 20_110), Desktop: "d", Versions: []int{1}})
+		}, []Rule{Disk}},
+		{"a read fails", func(r R) { r.Accesses[2].Err = "EIO" }, []Rule{Disk}},
+		{"the disk hangs", func(r R) { r.Accesses[2].To = 25_000 * ms }, []Rule{Recovery}},
+
+		{"checksums differ", func(r R) { r.move(func(m *Move) { m.Destination.Disk = "x" }) }, []Rule{Checksums}},
+		{"checksums are missing", func(r R) { r.move(func(m *Move) { m.Source, m.Destination = Sums{}, Sums{} }) }, []Rule{Checksums}},
+		{"a cold page changes in a move", func(r R) { r.Stops[0].Changed = HotPages + 2 }, []Rule{Memory}},
+		{"a key is stale", func(r R) { r.Exchanges[550].Replaced -= Ring }, []Rule{Memory}},
+		{"an increment is repeated", func(r R) { r.Exchanges[300].Count++ }, []Rule{Stream}},
+		{"an increment is lost", func(r R) { r.Exchanges[300].Count-- }, []Rule{Stream}},
+		{"a reply is garbled", func(r R) { r.Exchanges[300].Err = BadReply }, []Rule{Stream}},
+		{"a paused desktop answers", func(r R) { r.Exchanges[101].To = 10_110 * ms }, []Rule{StaleOutput}},
+
+		{"a move is said to fail", func(r R) { r.move(func(m *Move) { m.State = Failed }) }, []Rule{Outcomes}},
+		{"a move is said to arrive", func(r R) { r.Stops[0].Came, r.Stops[0].NewProcess = "a/1", false }, []Rule{Outcomes}},
+		{"a move is cancelled unasked", func(r R) { r.move(func(m *Move) { m.State = Cancelled }) }, []Rule{Outcomes, Requests}},
+		{"a move changes after its end", func(r R) { r.Commands[1].Move.State = Skipped }, []Rule{Requests}},
+		{"a move is made twice", func(r R) { r.Commands[0].Move.Requested = date(8000) }, []Rule{Requests}},
+		{"a move is forgotten", func(r R) { r.shown().Moves = nil }, []Rule{Requests}},
+		{"an ID is taken again", func(r R) { r.command(Reuse, 0, "") }, []Rule{Requests}},
+		{"an ID is not taken again", func(r R) { r.command(Reuse, ExitRefused, "in use") }, nil},
+		{"a cancelled move arrives", func(r R) { r.command(Cancel, 0, "") }, []Rule{Requests}},
+		{"a cancellation is too late", func(r R) { r.command(Cancel, ExitRefused, "too late") }, nil},
+		{"a command is refused", func(r R) { r.command(Prepare, ExitRefused, "b/2 has 0 B of disk free") }, []Rule{Requests}},
+		{"a command is refused for a full disk", func(r R) {
+			r.fault(DiskFull, "b/2", 0, 1000)
+			r.command(Prepare, ExitRefused, "b/2 has 0 B of disk free")
+		}, nil},
+		{"a command is never answered", func(r R) { r.command(Prepare, ExitUnavailable, "") }, []Rule{Recovery}},
+		{"a delayed order undoes another", func(r R) { r.Orders[0].After = "unknown" }, []Rule{Orders}},
+
+		{"a reboot for no reason", func(r R) { r.reboot(20_300) }, []Rule{Memory}},
+		{"a reboot for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 21_000); r.reboot(20_300) }, []Rule{Memory}},
+		{"a reboot for a short pause", func(r R) { r.fault(Pause, "b/1", 20_000, 22_000); r.reboot(23_000) }, []Rule{Memory}},
+		{"a reboot for a long pause", func(r R) { r.fault(Pause, "b/1", 20_000, 26_000); r.reboot(26_000) }, nil},
+		{"a reboot for a sick host", func(r R) { r.fault(LossyPort, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Memory}},
+		{"a reboot is not told", func(r R) { r.crash(); r.Notices = r.Notices[:1] }, []Rule{Connection}},
+		{"a reboot is made up", func(r R) { r.Notices = append(r.Notices, Notice{Desktop: "d", Service: KV, Text: "it has rebooted"}) }, []Rule{Connection}},
+		{"a connection ends with no reboot", func(r R) { r.Exchanges[200].Err, r.Exchanges[201].Number = "reset", 1; r.Exchanges = r.Exchanges[:202] }, []Rule{Connection}},
+		{"a reboot is late", func(r R) { r.fault(Kill, "b/1", 20_000, 40_000); r.reboot(29_500) }, []Rule{Recovery}},
+		{"the user never gets back", func(r R) { r.crash(); r.Exchanges = r.Exchanges[:201] }, []Rule{Recovery}},
+		{"the desktop never runs again", func(r R) { r.fault(Pause, "b/1", 20_000, 22_000); r.stop(23_000); r.Stops[1].Came = "" }, []Rule{Recovery}},
+
+		{"a long freeze", func(r R) { r.freeze(10_501) }, []Rule{Freeze}},
+		{"a freeze is reported as shorter", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(100 * ms) }) }, []Rule{Reports}},
+		{"a freeze is reported as longer", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(400 * ms) }) }, []Rule{Reports}},
+		{"a stall is not reported", func(r R) { r.crash(); r.shown().Stalls = nil }, []Rule{Reports}},
+		{"it may run, and does no work", func(r R) { r.Runs[1] = run("b/1", 10_700, 60_000) }, []Rule{Freeze}},
+		{"a stop for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
+		{"a stop for both peers' crashes", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(23_000) }, nil},
+		{"a stop for two faults elsewhere", func(r R) { r.fault(Kill, "c/2", 20_000, 22_000); r.fault(Kill, "c/3", 20_000, 22_000); r.stop(23_000) }, []Rule{Freeze, Wait}},
+		{"a stop long after two faults", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(32_000) }, []Rule{Recovery}},
+		{"a stop for a slow disk", func(r R) { r.fault(SlowDisk, "b/1", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
+		{"a stop before the host's fault", func(r R) { r.fault(Pause, "b/1", 21_000, 22_000); r.stop(22_000) }, []Rule{Freeze, Wait}},
+		{"a cutover in doubt", func(r R) { r.fault(IsolateSite, "b", 10_100, 12_000); r.freeze(12_100) }, nil},
+		{"a site that was cut off before is no doubt", func(r R) { r.fault(IsolateSite, "b", 9500, 12_000); r.freeze(12_100) }, []Rule{Freeze}},
+		{"a third site is no doubt", func(r R) { r.fault(IsolateSite, "c", 10_100, 12_000); r.freeze(12_100) }, []Rule{Freeze, Wait}},
+
+		{"a long wait", func(r R) { r.wait(20_000, 20_600) }, []Rule{Wait}},
+		{"a wait for the gateway", func(r R) { r.fault(Kill, "a/2", 20_000, 25_000); r.wait(20_000, 21_000) }, nil},
+		{"a long wait for the gateway", func(r R) { r.fault(Kill, "a/2", 20_000, 25_000); r.wait(20_000, 22_000) }, []Rule{Wait}},
+		{"a wait for a node off the path", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.wait(20_000, 21_000) }, []Rule{Wait}},
+		{"a wait for a cut path", func(r R) { r.fault(IsolateSite, "a", 20_000, 30_000); r.wait(20_000, 31_000) }, nil},
+		{"a wait long after the cut", func(r R) { r.fault(IsolateSite, "a", 20_000, 30_000); r.wait(20_000, 36_000) }, []Rule{Wait}},
+
+		{"a site is lost", func(r R) { r.lose(1500, 1) }, nil},
+		{"a recovered disk is older than was said", func(r R) { r.lose(2500, 1) }, []Rule{LostSite}},
+		{"a recovered disk is of no one moment", func(r R) { r.Accesses[0].Cell = 1; r.lose(500, 2, 0); r.Accesses[2].Versions = []int{2, 1} }, []Rule{LostSite}},
+		{"a lost site's copy runs", func(r R) { r.lose(1500, 1); r.Stops[1].Came = "b/2" }, []Rule{LostSite}},
+		{"a recovery keeps the epoch", func(r R) { r.lose(1500, 1); r.Stops[1].Epoch = 2 }, []Rule{Epochs}},
+		{"another site's loss reboots it", func(r R) { r.lose(1500, 1); r.Losses[0].Site = "c" }, []Rule{LostSite}},
+
+		{"saved notes are lost", func(r R) { r.Notes[0].Found = 4 }, []Rule{SavedNotes}},
+		{"notes are garbled", func(r R) { r.Notes[0].Intact = false }, []Rule{SavedNotes}},
+		{"a guest checks itself", func(r R) { r.console("recovered 0", "saved 1", "checked 1", "recovered 3", "saved 4") }, nil},
+		{"a guest loses a write", func(r R) { r.console("recovered 0", "saved 1", "recovered 0") }, []Rule{Disk}},
+		{"a guest loses a line", func(r R) { r.console("recovered 0", "saved 2") }, []Rule{Stream}},
+		{"a guest finds a wrong page", func(r R) { r.console("broken memory: block 3") }, []Rule{Memory}},
+		{"a revoked token works", func(r R) { r.Loans[0].LastUsed = 3200 * ms }, []Rule{Tokens}},
+		{"a revoked token connects", func(r R) { r.Loans[0].Reopened = true }, []Rule{Tokens}},
+		{"a live token is cut off", func(r R) { r.Loans[0].Ended = 1500 * ms }, []Rule{Tokens}},
+		{"a live token is refused in a fault", func(r R) { r.fault(Kill, "c/1", 0, 2000); r.Loans[0].Unused, r.Loans[0].Refused = "no", true }, []Rule{Tokens}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := calm()
+			test.change(r)
+			verdict := Judge(&r.History)
+			var got []Rule
+			for _, v := range verdict.Violations {
+				got = append(got, v.Rule)
+			}
+			slices.Sort(got)
+			assert.Equal(t, test.want, slices.Compact(got), "%+v", verdict.Violations)
+		})
+	}
+}

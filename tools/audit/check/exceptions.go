@@ -1,0 +1,121 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftdesk/driftdesk/tools/audit/history"
+)
+
+// faultsIn returns the faults that were in force in a span, or whose repairs were.
+func (t *trial) faultsIn(span history.Span) []history.Fault {
+	return filter(t.Faults, func(f history.Fault) bool { return f.Felt().Widen(grain).Meets(span) })
+}
+
+func (t *trial) describe(span history.Span) string {
+	var text strings.Builder
+	for _, f := range t.faultsIn(span) {
+		fmt.Fprint(&text, "; ", f)
+	}
+	return text.String()
+}
+
+// recovered returns when desktops must run again after a fault.
+func (t *trial) recovered(f history.Fault) history.Instant {
+	switch {
+	case f.Kind == history.SitePowerLoss: // the clock of failover_after starts with the quorum
+		return f.To + t.failoverAfter + bootLimit
+	case f.Kind.OnSite(), f.Kind.Sickens():
+		return f.To + bootLimit
+	}
+	return min(f.To, f.From+t.failoverAfter) + bootLimit // the site does without the node
+}
+
+// recoveredFromAll is recovered for overlapping faults, which can cost a site its quorum until the last has ended.
+func (t *trial) recoveredFromAll(faults []history.Fault) (at history.Instant) {
+	for _, f := range faults {
+		at = max(at, f.To+t.failoverAfter+bootLimit)
+	}
+	return at
+}
+
+// An excuse is a documented exception by which a desktop may stop for long.
+type excuse struct {
+	why   string // empty if there is none
+	until history.Instant
+}
+
+func (t *trial) excuse(s history.Stop) excuse {
+	early := filter(t.faultsIn(s.Span), func(f history.Fault) bool { return f.From <= s.From+freezeLimit })
+	if several := t.overlapping(s.Span, history.Site(s.Left), history.Site(s.Came)); len(several) > 0 && len(early) > 0 {
+		return excuse{"overlapping faults", t.recoveredFromAll(several)}
+	}
+	for _, f := range early {
+		switch {
+		case s.From > f.To+retryLimit:
+		case t.strikesOwner(f, s) && f.Kind != history.SlowDisk:
+			return excuse{"a fault at the owner", t.recovered(f)}
+		case t.inDoubt(f, s):
+			return excuse{"a cutover in doubt", t.recovered(f)}
+		}
+	}
+	return excuse{}
+}
+
+// overlapping returns the faults of a span at the given sites, and at those to which the desktop was moving, if there are several.
+func (t *trial) overlapping(span history.Span, sites ...string) []history.Fault {
+	for _, r := range t.movesIn(span) {
+		sites = append(sites, r.From, r.To)
+	}
+	faults := filter(t.faultsIn(span), func(f history.Fault) bool { return f.Kind != history.Snapshot && slices.ContainsFunc(sites, f.Touches) })
+	if len(faults) < 2 {
+		return nil
+	}
+	return faults
+}
+
+func (t *trial) movesIn(span history.Span) []*request {
+	return filter(t.requests, func(r *request) bool { return r.span().Widen(grain).Meets(span) })
+}
+
+// strikesOwner reports whether a fault's victim ran the desktop before a stop or after it, or took it over meanwhile.
+// A new host that dies as it takes over is never seen to run.
+func (t *trial) strikesOwner(f history.Fault, s history.Stop) bool {
+	return f.Strikes(s.Left) || f.Strikes(s.Came) || slices.ContainsFunc(t.movesIn(s.Span), func(r *request) bool {
+		return r.State == history.Arrived && len(r.Replicas) > 0 && f.Strikes(r.Replicas[0])
+	})
+}
+
+// explainsReboot reports whether a fault killed the desktop's process, or silenced its host for about failover_after.
+func (t *trial) explainsReboot(f history.Fault, s history.Stop) bool {
+	silences := !f.Kind.Sickens() && f.Length() >= t.failoverAfter-retryLimit
+	return (f.Kind.Fatal() || silences) && s.Meets(history.Span{From: f.From - grain, To: f.To + retryLimit}) && t.strikesOwner(f, s)
+}
+
+// inDoubt reports whether a fault took every path from one end of a move during its pause, before that had passed the limit.
+func (t *trial) inDoubt(f history.Fault, s history.Stop) bool {
+	const onset = 100 * time.Millisecond // from a fault's start to its taking hold
+	if f.Kind != history.IsolateSite && f.Kind != history.SitePowerLoss || s.Rebooted() || f.From < s.AtMost.From-onset {
+		return false
+	}
+	return slices.ContainsFunc(t.movesIn(history.Span{From: s.From, To: s.From}), func(r *request) bool {
+		return r.From != r.To && (f.Touches(r.From) || f.Touches(r.To))
+	})
+}
+
+// shownInDoubt reports whether an answer may be from a source that is cut off in a cutover, and so cannot know the verdict.
+func (t *trial) shownInDoubt(state, site string, span history.Span) bool {
+	faults := t.faultsIn(span)
+	return state == history.Held && slices.ContainsFunc(faults, func(f history.Fault) bool {
+		return f.Touches(site) && (f.Kind == history.IsolateSite || len(faults) > 1)
+	})
+}
+
+// outOfDisk reports whether a refusal blames the disk of a node, and the audit had filled that.
+func (t *trial) outOfDisk(reason string, span history.Span) bool {
+	return slices.ContainsFunc(t.faultsIn(span), func(f history.Fault) bool {
+		return f.Kind == history.DiskFull && strings.Contains(reason, f.Target+" has ") && strings.Contains(reason, "of disk free")
+	})
+}

@@ -1,0 +1,142 @@
+package check
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/tools/audit/history"
+)
+
+const ms = time.Millisecond
+
+// A record is a history of one desktop, whose times are given in milliseconds.
+type record struct{ history.History }
+
+func span(from, to time.Duration) history.Span { return history.Span{From: from * ms, To: to * ms} }
+
+func date(at time.Duration) time.Time { return time.Unix(0, int64(at*ms)) }
+
+func run(node string, from, to time.Duration) history.Run {
+	return history.Run{Span: span(from, to), Sure: span(from+25, to-25), Desktop: "d", Node: node}
+}
+
+// calm is a desktop that moves from a/1 to b/1 at 10 s, with a freeze of 200 ms, and runs there until 60 s. Its user stays at a.
+func calm() *record {
+	sums, granted := history.Sums{Memory: "m", Disk: "d"}, history.Outcome{Answered: true}
+	asked := history.Move{ID: "m", From: "a", To: "b", State: "MOVE_STATE_WAITING", Requested: date(9000)}
+	arrived := asked
+	arrived.State, arrived.Ended, arrived.Freeze, arrived.Replicas = history.Arrived, date(10_250), history.Duration(200*ms), []string{"b/1"}
+	arrived.Source, arrived.Destination = sums, sums
+	r := &record{history.History{
+		Settings: []history.Settings{{FailoverAfter: 5 * time.Second}},
+		Desktops: []history.Desktop{{Name: "d", Role: history.Quiet}},
+		Runs:     []history.Run{run("a/1", 0, 10_000), run("b/1", 10_200, 60_000)},
+		Stops: []history.Stop{{
+			Span: span(10_000, 10_200), AtMost: span(9998, 10_202), Desktop: "d", Left: "a/1", Came: "b/1",
+			WasEpoch: 1, Epoch: 2, NewProcess: true, Filled: 1000, Changed: 10,
+		}},
+		Commands: []history.Command{
+			{Span: span(9000, 9010), Desktop: "d", Verb: history.Request, ID: "m", Outcome: granted, Move: &asked},
+			{Span: span(9010, 10_300), Desktop: "d", Verb: history.Watch, ID: "m", Outcome: granted, Move: &arrived},
+			{Span: span(59_000, 59_010), Desktop: "d", Verb: history.Show, Outcome: granted, Shown: &history.Shown{
+				State: history.Running, Host: "b/1", Epoch: 2, Moves: []history.Move{arrived},
+			}},
+		},
+		Sightings: []history.Sighting{{Span: span(1000, 1010), Desktop: "d", State: history.Running, Site: "a", Host: "a/1", Epoch: 1}},
+		Notices:   []history.Notice{{Desktop: "d", Service: history.KV, Text: "connected through a"}},
+		Accesses: []history.Access{
+			{Span: span(1000, 1010), Desktop: "d", Write: true, Versions: []int{1}},
+			{Span: span(2000, 2010), Desktop: "d", Write: true, Versions: []int{2}},
+			{Span: span(20_000, 20_010), Desktop: "d", Versions: []int{2}},
+		},
+		Notes:  []history.Notes{{Desktop: "d", Saved: 5, Sent: 7, Found: 6, Intact: true}},
+		Loans:  []history.Loan{{Span: span(1000, 5000), Desktop: "d", Revoking: span(2000, 2100), Heard: true, LastUsed: 2500 * ms, Ended: 2600 * ms, Exit: 3}},
+		Orders: []history.Order{{Desktop: "d", Before: "running", After: "running"}},
+	}}
+	r.converse(0)
+	return r
+}
+
+// converse adds a connection that sends a request every 100 ms, and waits out the move.
+func (r *record) converse(from time.Duration) {
+	for n, at := 1, from; at < 60_000; n, at = n+1, at+100 {
+		e := history.Exchange{Span: span(at, at+10), Desktop: "d", Service: history.KV, Number: n, Count: n, Replaced: max(n-history.Ring, 0)}
+		if at == 10_100 {
+			e.To = 10_210 * ms
+		}
+		r.Exchanges = append(r.Exchanges, e)
+	}
+}
+
+// move changes what every answer says of the move once it has ended.
+func (r *record) move(change func(*history.Move)) {
+	change(r.Commands[1].Move)
+	change(&r.shown().Moves[0])
+}
+
+func (r *record) shown() *history.Shown { return r.Commands[len(r.Commands)-1].Shown }
+
+func (r *record) fault(kind history.Kind, target string, from, to time.Duration) {
+	r.Faults = append(r.Faults, history.Fault{Span: span(from, to), Repaired: (to + 5000) * ms, Kind: kind, Target: target})
+}
+
+// wait delays the reply to the request at an instant, and those to the requests that come before it is there.
+func (r *record) wait(from, until time.Duration) {
+	for i := from / 100; r.Exchanges[i].From < until*ms; i++ {
+		r.Exchanges[i].To = until * ms
+	}
+}
+
+func (r *record) stall(from, until time.Duration) {
+	r.shown().Stalls = append(r.shown().Stalls, history.Stall{Ended: date(until), Length: history.Duration((until - from) * ms)})
+}
+
+// stop keeps the desktop from running from 20 s on.
+func (r *record) stop(until time.Duration) {
+	r.Runs = []history.Run{r.Runs[0], run("b/1", 10_200, 20_000), run("b/1", until, 60_000)}
+	r.Stops = append(r.Stops, history.Stop{Span: span(20_000, until), AtMost: span(20_000, until), Desktop: "d", Left: "b/1", Came: "b/1", WasEpoch: 2, Epoch: 2})
+	r.wait(20_000, until)
+	r.stall(20_000, until)
+}
+
+// freeze lengthens the move's pause.
+func (r *record) freeze(until time.Duration) {
+	r.Runs[1], r.Stops[0].To, r.Stops[0].AtMost.To = run("b/1", until, 60_000), until*ms, until*ms
+	r.move(func(m *history.Move) { m.Freeze, m.Ended = history.Duration((until-10_000)*ms), date(until) })
+	r.wait(10_000, until)
+	r.stall(10_000, until)
+}
+
+func (r *record) reboot(until time.Duration) {
+	r.stop(until)
+	s := &r.Stops[1]
+	s.Epoch, s.NewProcess, s.Filled, s.Changed, r.shown().Stalls[0].Rebooted = 3, true, 1000, 1000, true
+	r.Exchanges = r.Exchanges[:201]
+	r.Exchanges[200].Err = "reset"
+	r.converse(until)
+	r.Notices = append(r.Notices, history.Notice{At: until * ms, Desktop: "d", Service: history.KV, Text: "the desktop has rebooted"})
+}
+
+func (r *record) crash() {
+	r.fault(history.Kill, "b/1", 20_000, 40_000)
+	r.reboot(28_000)
+}
+
+func (r *record) console(lines ...string) {
+	for _, text := range lines {
+		r.Lines = append(r.Lines, history.Line{Desktop: "d", Text: text})
+	}
+}
+
+// command adds one about the move, before the last.
+func (r *record) command(verb history.Verb, exit int, err string) {
+	c := history.Command{Desktop: "d", Verb: verb, ID: "m", Outcome: history.Outcome{Answered: exit != history.ExitUnavailable, Exit: exit, Err: err}}
+	r.Commands = append(r.Commands[:2:2], c, r.Commands[2])
+}
+
+// lose ends site b after the run, and recovers the desktop at a with the given versions of its cells.
+func (r *record) lose(asOf time.Duration, versions ...int) {
+	r.Stages = []history.Stage{{At: 61_000 * ms, Name: history.Epilogue}}
+	r.Losses = []history.Loss{{At: 62_000 * ms, Site: "b"}}
+	r.Stops = append(r.Stops, history.Stop{Span: span(62_000, 70_000), Desktop: "d", Left: "b/1", Came: "a/1", WasEpoch: 2, Epoch: 3, NewProcess: true, Filled: 9, Changed: 9})
+	r.Recoveries = []history.Recovered{{At: 71_000 * ms, Desktop: "d", AsOf: asOf * ms, Versions: versions}}
+}

@@ -1,0 +1,207 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftdesk/driftdesk/tools/audit/history"
+)
+
+// transit is how far a reported freeze may exceed the true one, since the time that RELEASE travels is a guess.
+const transit = 150 * time.Millisecond
+
+// A request is one for a move, which the cluster has taken.
+type request struct {
+	history.Move           // the latest answer about it
+	compared, watched bool // an answer has had checksums; it was watched to its end, when it must have them
+	cancelSent        bool
+	cancelled         *history.Command // once that has been answered
+}
+
+// drains reports whether a site made the request by itself.
+func (r *request) drains() bool { return strings.HasPrefix(r.ID, "drain-") }
+
+// span lasts as long as the move.
+func (r *request) span() history.Span {
+	if !r.Over() {
+		return history.Span{From: history.At(r.Requested), To: 1 << 62}
+	}
+	return history.Span{From: history.At(r.Requested), To: history.At(r.Ended)}
+}
+
+// commands replays the operator's commands, and holds each answer against the earlier ones.
+func (t *trial) commands() {
+	byID := map[string]*request{}
+	for _, c := range t.Commands {
+		r := byID[c.ID]
+		if c.Verb == history.Cancel && r != nil {
+			r.cancelSent = true
+		}
+		switch {
+		case !c.Answered:
+			t.violate(history.Recovery, c.From, "%s %s was never answered: %s%s", c.Verb, c.ID, c.Err, t.describe(c.Span))
+		case c.Verb == history.Reuse:
+			if c.Exit != history.ExitRefused || c.Move != nil {
+				t.violate(history.Requests, c.From, "%s was taken for a second destination, %s", c.ID, c.Place)
+			}
+		case c.Verb == history.Cancel && r != nil && (c.Granted() || strings.Contains(c.Err, "too late")):
+			r.cancelled = &c
+		case c.Shown != nil:
+			t.shown(c)
+		case c.Move != nil:
+			if r == nil {
+				r = &request{Move: history.Move{Requested: c.Move.Requested}}
+				byID[c.ID], t.requests = r, append(t.requests, r)
+			}
+			t.hear(r, *c.Move, c.To)
+			r.watched = r.watched || c.Verb == history.Watch
+		case !c.Granted() && !t.outOfDisk(c.Err, c.Span):
+			t.violate(history.Requests, c.From, "%s %s %s through %s was refused: %s%s", c.Verb, c.ID, c.Place, c.Via, c.Err, t.describe(c.Span))
+		}
+	}
+}
+
+// shown finds every recent request in the desktop's history, in order.
+func (t *trial) shown(c history.Command) {
+	if t.shownInDoubt(c.Shown.State, c.Shown.Site, c.Span) {
+		return
+	}
+	moves := c.Shown.Moves
+	for _, m := range moves {
+		t.adoptDrain(m)
+	}
+	recent := t.requests[max(len(t.requests)-max(len(moves), history.Remembered), 0):]
+	if !slices.EqualFunc(recent, moves, func(r *request, m history.Move) bool { return r.ID == m.ID }) {
+		var want, got []string
+		for _, r := range recent {
+			want = append(want, r.ID)
+		}
+		for _, m := range moves {
+			got = append(got, m.ID)
+		}
+		t.violate(history.Requests, c.From, "it is shown on %s with the moves %v, and not %v%s", c.Shown.Host, got, want, t.describe(c.Span))
+		return
+	}
+	for i, r := range recent {
+		t.hear(r, moves[i], c.To)
+	}
+}
+
+// adoptDrain takes a move that a site has made by itself, to empty a node whose disk is full or slow. The site may also cancel it.
+func (t *trial) adoptDrain(m history.Move) {
+	at, drain := history.At(m.Requested), &request{Move: history.Move{ID: m.ID, Requested: m.Requested}, cancelSent: true}
+	if !drain.drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
+		return
+	}
+	if !slices.ContainsFunc(t.faultsIn(history.Span{From: at, To: at}), func(f history.Fault) bool {
+		return (f.Kind == history.DiskFull || f.Kind == history.SlowDisk) && f.Touches(m.From)
+	}) {
+		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
+	}
+	t.Counts["moves that a site made unasked"]++
+	later := len(t.requests)
+	for later > 0 && t.requests[later-1].Requested.After(m.Requested) {
+		later--
+	}
+	t.requests = slices.Insert(t.requests, later, drain)
+}
+
+func (t *trial) hear(r *request, m history.Move, at history.Instant) {
+	old := r.Move
+	r.Move = m
+	switch {
+	case !old.Requested.Equal(m.Requested):
+		t.violate(history.Requests, at, "%s was made twice: %+v, then %+v", m.ID, old, m)
+	case old.Over() && old.State != m.State:
+		t.violate(history.Requests, at, "%s changed after it had ended: %+v, then %+v", m.ID, old, m)
+	case r.cancelled != nil && (!m.Over() || r.cancelled.Granted() == (m.State == history.Arrived)):
+		t.violate(history.Requests, at, "its cancellation exited with %d, and then %s was %s", r.cancelled.Exit, m.ID, m.State)
+		r.cancelled = nil
+	case old.State == m.State:
+	case m.State == history.Cancelled && !r.cancelSent, m.State == history.Superseded && r == t.requests[len(t.requests)-1]:
+		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
+	}
+	if m.Source != (history.Sums{}) && !r.compared {
+		if r.compared = true; m.Source != m.Destination {
+			t.violate(history.Checksums, at, "in %s, %+v left and %+v arrived", m.ID, m.Source, m.Destination)
+		}
+	}
+}
+
+// outcomes holds the moves' outcomes against where the desktop was seen to run. Only an arrival takes it to
+// another site, or to another node with its memory, so a false cancellation or arrival breaks the match.
+func (t *trial) outcomes() {
+	var told, seen []string
+	var arrivals []*request
+	for _, r := range t.requests {
+		t.Counts["moves"]++
+		t.Counts["moves, "+strings.ToLower(strings.TrimPrefix(r.State, "MOVE_STATE_"))]++
+		switch r.State {
+		case history.Arrived:
+			if arrivals = append(arrivals, r); r.From != r.To {
+				told = append(told, r.To)
+			}
+			t.arrival(r)
+		case history.Cancelled, history.Superseded, history.Skipped:
+		default:
+			if r.State != history.Refused || !t.outOfDisk(r.Reason, r.span()) {
+				t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
+			}
+		}
+	}
+	for _, s := range t.Stops {
+		if s.Came != "" && history.Site(s.Left) != history.Site(s.Came) {
+			seen = append(seen, history.Site(s.Came))
+		}
+		if s.Came == "" || s.Left == s.Came || s.Rebooted() {
+			continue
+		}
+		i := slices.IndexFunc(arrivals, func(r *request) bool {
+			return r.To == history.Site(s.Came) && r.span().Meets(history.Span{From: s.AtMost.From - grain, To: s.To})
+		})
+		if i < 0 {
+			t.violate(history.Outcomes, s.From, "it moved, and no move arrived: %v", s)
+			continue
+		}
+		t.cutover(arrivals[i], s)
+		arrivals = arrivals[i+1:]
+	}
+	for i := range max(len(told), len(seen)) {
+		if i >= min(len(told), len(seen)) || told[i] != seen[i] {
+			t.violate(history.Outcomes, 0, "after %d changes of site, it was said to arrive at %v, and ran at %v", i, told[i:min(i+5, len(told))], seen[i:min(i+5, len(seen))])
+			break
+		}
+	}
+}
+
+// arrival judges what a move that arrived says of itself.
+func (t *trial) arrival(r *request) {
+	freeze := time.Duration(r.Freeze)
+	t.tally("move", r.span().Length())
+	t.tally("freeze, as reported", freeze)
+	stops := filter(t.Stops, func(s history.Stop) bool { return s.AtMost.Widen(grain).Meets(r.span()) })
+	if r.compared {
+		t.Counts["checksums compared"]++
+	} else if r.watched && !slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool {
+		return slices.ContainsFunc(stops, func(s history.Stop) bool { return t.strikesOwner(f, s) })
+	}) {
+		t.violate(history.Checksums, r.span().To, "%s arrived without checksums%s", r.ID, t.describe(r.span()))
+	}
+	if freeze > freezeLimit && !slices.ContainsFunc(stops, func(s history.Stop) bool { return t.excuse(s).why != "" }) {
+		t.violate(history.Freeze, r.span().To, "%s reports a freeze of %v%s", r.ID, freeze, t.describe(r.span()))
+	}
+}
+
+// cutover holds a move's freeze against the stop that was seen.
+func (t *trial) cutover(r *request, s history.Stop) {
+	t.Counts["freezes compared"]++
+	if t.Role == history.Large && !slices.ContainsFunc(t.requests, func(other *request) bool { return other.To == r.To && other.span().Widen(grain).Holds(s.Found) }) {
+		t.Counts["moves into a process that was loaded ahead"]++
+	}
+	// A pause of the new host can join a second stop to the freeze, which must then be reported as a stall.
+	joined := slices.ContainsFunc(t.faultsIn(s.Span), func(f history.Fault) bool { return f.Kind == history.Pause && f.Strikes(s.Came) })
+	if told := time.Duration(r.Freeze); told > 0 && (told < s.Length()-grain && !joined || told > s.AtMost.Length()+transit) {
+		t.violate(history.Reports, s.From, "%s reports a freeze of %v, but it stopped for %v%s", r.ID, told, s, t.describe(s.Span))
+	}
+}
