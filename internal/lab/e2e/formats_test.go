@@ -26,7 +26,10 @@ import (
 // An archive is never changed or removed, and neither is what storedDisk returns.
 const storedDir = "testdata/stored"
 
-var recordAs = flag.String("record-formats", "", "write this release's archive to "+storedDir+", under the given `name`")
+var (
+	recordAs   = flag.String("record-formats", "", "write a release's archive to "+storedDir+", under the given `name`")
+	recordWith = flag.String("record-with", "", "the `binary` of that release, in place of the test's own")
+)
 
 // storedDisk returns the content of the archives' image, and of their desktop's disk.
 func storedDisk() (image, disk []byte) {
@@ -45,16 +48,11 @@ func recordFormats(t *testing.T, file string) {
 	const entries = 2100 // more than a ledger keeps without a snapshot
 	require.NoFileExists(t, file)
 	w := emptyWorld(t)
-	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
+	w.raise(testbed.Options{Sites: threeSites(), Loopback: true, Executable: *recordWith})
 	image, content := storedDisk()
 	w.must("image", "import", w.write("stored.raw", image), "--name", "stored", "--site", "south")
-	w.must("desktop", "create", "alice", "--image", "stored", "--site", "south", "--memory", "64KiB", "--workload", "off", "--user", "ann")
-	disk := w.desktop("alice").open(content)
-	for n := range len(content) / page.Size {
-		if block := page.At(content, n); !slices.Equal(block, page.At(image, n)) {
-			require.NoError(t, disk.device.WriteAt(w.soon(), block, int64(n)*page.Size))
-		}
-	}
+	disk := w.createStored("alice", "ann", image, content)
+	w.recordNotesAndADeletion(image, content)
 	move(disk.desktop, north)
 	w.must("node", "drain", string(w.others(cluster.Node(disk.show().GetHost()))[0]))
 	for range entries {
@@ -75,6 +73,18 @@ func recordFormats(t *testing.T, file string) {
 	archive := zip.NewWriter(out)
 	require.NoError(t, archive.AddFS(os.DirFS(all)))
 	require.NoError(t, archive.Close())
+}
+
+// createStored creates a desktop at south, and writes the blocks in which its disk differs from the image.
+func (w *world) createStored(name, user string, image, content []byte) *mirror {
+	w.must("desktop", "create", name, "--image", "stored", "--site", "south", "--memory", "64KiB", "--workload", "off", "--user", user)
+	disk := w.desktop(name).open(content)
+	for n := range len(content) / page.Size {
+		if block := page.At(content, n); !slices.Equal(block, page.At(image, n)) {
+			require.NoError(w.t, disk.device.WriteAt(w.soon(), block, int64(n)*page.Size))
+		}
+	}
+	return disk
 }
 
 func TestEveryStoredFormatStillOpens(t *testing.T) {
@@ -107,7 +117,9 @@ func openStored(t *testing.T, file string) {
 	var overlays, memories int
 	for _, node := range w.Nodes("") {
 		for _, dir := range w.list(node, "desktops") {
-			overlays += min(w.storedPages(filepath.Join(dir, "disk"), len(image)), 1)
+			if strings.HasPrefix(filepath.Base(dir), "alice.") {
+				overlays += min(w.storedPages(filepath.Join(dir, "disk"), len(image)), 1)
+			}
 		}
 		for _, dir := range w.list(node, "standbys") {
 			memories += min(w.storedPages(dir, 64<<10), 1)
@@ -138,6 +150,9 @@ func openStored(t *testing.T, file string) {
 	w.must("desktop", "start", "alice")
 	move(d, south)
 	disk.compare()
+	if filepath.Base(file) != "1.zip" { // the first archive has only alice
+		w.openNotesAndADeletion(content)
+	}
 	for _, node := range w.Nodes("") {
 		require.NotRegexp(t, "damaged|corrupt|level=ERROR", w.log(node), "a copy that is mended from another was not opened")
 	}

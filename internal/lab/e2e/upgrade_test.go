@@ -6,11 +6,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,9 +20,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
-
-var upgradeFrom = flag.String("upgrade-from", "", "the `binary` of an earlier release, in place of the test's own")
 
 // commute moves the desktop round the sites until ctx ends, and counts its arrivals.
 func (d *desktop) commute(ctx context.Context, arrivals *atomic.Int64) {
@@ -42,13 +40,24 @@ func (d *desktop) commute(ctx context.Context, arrivals *atomic.Int64) {
 	}
 }
 
+// This one needs no history, so it runs in every checkout.
 func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
-	installed := filepath.Join(t.TempDir(), "driftdesk")
-	old, err := os.ReadFile(cmp.Or(*upgradeFrom, "/proc/self/exe"))
+	upgrade(t, "/proc/self/exe")
+}
+
+func TestAnUpgradeFromTheLastReleaseRebootsNoDesktop(t *testing.T) {
+	w := upgrade(t, lastReleaseBinary(t))
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, 3, strings.Count(w.must("events", "--action", "site.upgraded"), fmt.Sprint("to protocol version ", wan.Version)))
+	})
+}
+
+// upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
+func upgrade(t *testing.T, from string) *world {
+	installed, built := filepath.Join(t.TempDir(), "driftdesk"), buildDriftdesk(t, repository)
+	old, err := os.ReadFile(from)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(installed, old, 0o700))
-	built, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", installed+".new", "../../../cmd/driftdesk").CombinedOutput()
-	require.NoError(t, err, string(built))
 
 	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
 	var desktops []*desktop
@@ -58,6 +67,9 @@ func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
 	move(desktops[2], south)
 	move(desktops[3], west)
 	disk := w.idle("bob").open(baseImage(baseKey))
+	w.give("ann", "anns", south)
+	user, _ := w.issue("ann", desk)
+	conn := user.connect("anns", "--follow=false").dial()
 
 	ctx, stop := context.WithCancel(t.Context())
 	var commuters sync.WaitGroup
@@ -67,10 +79,11 @@ func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
 	for _, d := range desktops[4:] {
 		commuters.Go(func() { d.commute(ctx, &arrivals) })
 	}
-	require.NoError(t, os.Rename(installed+".new", installed)) // as a package manager does
+	require.NoError(t, os.Rename(built, installed)) // as a package manager does
 	for _, node := range w.Nodes("") {
 		w.restart(node)
 		disk.scribble()
+		w.works(conn)
 		before := arrivals.Load()
 		w.eventually(func(c *assert.CollectT) { assert.Greater(c, arrivals.Load(), before+2) })
 	}
@@ -87,6 +100,9 @@ func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
 	}
 	move(desktops[0], south) // a process of the old binary's hands over to one of the new
 	desktops[0].judge()
+	move(w.desktop("anns"), west)
+	w.works(conn)
+	return w
 }
 
 // restart restarts a daemon. The checker may excuse a stall until the node is back in its site.
