@@ -8,14 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
+// Free space on a testbed's disk.
+const belowTheFloor, belowHalfTheFloor = 110 * mib, 40 * mib
+
 func TestADesktopThatFillsItsSiteWaitsAndTheOthersGoOn(t *testing.T) {
-	const belowTheFloor = 110 * mib // of a testbed's disk
 	w := onOwnDisks(t)
 	other, hog := w.boot("alice", light()), w.idle("hog").open(baseImage(baseKey))
 	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowTheFloor) }, w.Nodes(north)...)
@@ -43,7 +46,6 @@ func TestADesktopThatFillsItsSiteWaitsAndTheOthersGoOn(t *testing.T) {
 }
 
 func TestADesktopWhoseWritesWaitForRoomCanBeMoved(t *testing.T) {
-	const belowHalfTheFloor = 40 * mib
 	w := onOwnDisks(t)
 	d := w.boot("alice", light())
 	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowHalfTheFloor) }, w.Nodes(north)...)
@@ -52,6 +54,22 @@ func TestADesktopWhoseWritesWaitForRoomCanBeMoved(t *testing.T) {
 	move(d, south)
 	d.writes()
 	free()
+	d.judge()
+	require.Zero(t, d.reboots())
+}
+
+func TestADesktopLeavesANearlyFullHostWithItsMemory(t *testing.T) {
+	options := shaped(100)
+	options.OwnDisks = true
+	w := newWorld(t, options)
+	d := w.boot("alice", light())
+	host := d.host()
+	free := w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, belowHalfTheFloor) }, host)
+	w.alarm(north, string(host)+" has a nearly full disk.*its desktops are moved")
+	d.leaves(host)
+	d.writes()
+	free()
+	w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.on(desk).run("status").stdout, "drained") })
 	d.judge()
 	require.Zero(t, d.reboots())
 }
@@ -80,4 +98,9 @@ func TestTheLedgerTakesOrdersWhenEveryDiskIsFull(t *testing.T) {
 	d.writes()
 	d.judge()
 	require.Zero(t, d.reboots())
+}
+
+// leaves waits until the desktop runs on another node.
+func (d *desktop) leaves(host cluster.Node) {
+	d.await("leave "+string(host), func() bool { return d.starts[len(d.starts)-1].node != host })
 }

@@ -125,9 +125,8 @@ func TestAFullDisk(t *testing.T) {
 		d := w.boot(newName(), writer())
 		host := d.host()
 		free := w.hit(w.FillDisk, host)
-		d.rebooted(1)
-		require.NotEqual(w.t, host, d.host())
-		d.stall("yes +.*disk")
+		d.leaves(host) // with its memory, unless that takes longer than this world's short failover_after
+		d.writes()
 		free()
 		w.whole()
 		d.judge()

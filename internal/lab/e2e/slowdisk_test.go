@@ -77,6 +77,45 @@ func TestADestinationWithSlowDisksCostsAttemptsAndNoLongFreeze(t *testing.T) {
 	require.Empty(t, d.judge().Outages)
 }
 
+// slowNode slows one disk. It is a fault on no node, so it excuses no stop.
+func (w *world) slowNode(node cluster.Node, takes time.Duration) heal {
+	return w.strike(check.Fault{}, func() (testbed.Undo, error) { return w.syncs(takes.String())(node) })
+}
+
+func TestOneSlowDiskIsNamedAndStallsNobody(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d := w.boot("alice", light())
+	move(d, south)
+	keeper := d.host()
+	move(d, north)
+	host := d.host()
+	heals := []heal{w.slowNode(host, 2*time.Second), w.slowNode(keeper, 2*time.Second)}
+	w.alarm(north, string(host)+" has a slow disk")
+	d.writes()
+	move(d, south)
+	require.NotEqual(t, keeper, d.host())
+	for _, heal := range heals {
+		heal()
+	}
+	w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.on(desk).run("status").stdout, "slow disk") })
+	require.Empty(t, d.judge().Outages)
+}
+
+func TestWritesAheadOfASlowDiskOutliveTheDaemon(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	m := w.idle("alice").open(baseImage(baseKey))
+	host := cluster.Node(m.show().GetHost())
+	mend := w.slowNode(host, time.Hour)
+	m.scribble()
+	m.compare()
+	restart := w.hit(w.KillDaemon, host)
+	mend()
+	restart()
+	w.whole()
+	require.EqualValues(t, host, m.show().GetHost())
+	m.desktop.open(m.want).compare()
+}
+
 func TestAFailedSyncLosesNothingAndIsRepaired(t *testing.T) {
 	w := impatient(t, 3)
 	for name, victim := range map[string]func(*desktop) cluster.Node{

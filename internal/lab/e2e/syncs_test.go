@@ -22,8 +22,8 @@ const (
 	usualSync = time.Millisecond
 )
 
-// keepInMemory puts the world's folder on a tmpfs. The limit of 500 ms assumes syncs of at most 50 ms,
-// which one disk beneath hundreds of nodes does not give. Tests choose their nodes' sync times instead.
+// keepInMemory puts the world's folder on a tmpfs. One disk beneath hundreds of nodes is slow for all
+// of them at once, which the limit of 500 ms does not allow for. Tests choose their nodes' sync times instead.
 func (w *world) keepInMemory() {
 	require.NoError(w.t, unix.Mount("e2e", w.dir, "tmpfs", 0, "mode=0700"))
 	w.t.Cleanup(func() { assert.NoError(w.t, unix.Unmount(w.dir, unix.MNT_DETACH)) })

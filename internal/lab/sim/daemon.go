@@ -90,19 +90,38 @@ func (d *daemon) Go(work, done func()) {
 	if w.chance(w.slowSyncs) {
 		length = pick(w, maxSync, w.between(0, maxSync))
 	}
+	d.served = d.served || d.agent.Current()
 	job, first := &work, w.between(0, length)
 	d.jobs = append(d.jobs, job)
 	d.later(first, func() {
 		d.jobs = slices.DeleteFunc(d.jobs, func(j *func()) bool { return j == job })
 		before := d.syncs
-		d.served = d.served || d.agent.Current()
 		if work(); d.syncs > before && d.diskDelay > 0 {
-			if length += d.diskDelay; !d.served { // a restart lasts until the ledger has been synced
-				w.after(length-first, d.afflict())
-			}
+			d.later(length-first, func() { d.awaitDisk(done) })
+		} else {
+			d.later(length-first, done)
 		}
-		d.later(length-first, done)
 	})
+}
+
+// awaitDisk calls done after the disk's delay, or once that has ended.
+// A restart, and a disk's recovery from an error, both last until a sync has, so they go on afflicting the node.
+func (d *daemon) awaitDisk(done func()) {
+	const step = 10 * time.Millisecond
+	began, end := d.w.now, func() {}
+	if !d.served || d.agent.DiskError() != nil {
+		end = d.afflict()
+	}
+	var wait func()
+	wait = func() {
+		if left := began + d.diskDelay - d.w.now; left > 0 {
+			d.w.after(min(left, step), wait)
+			return
+		}
+		end()
+		d.call(done, &d.timers)
+	}
+	wait()
 }
 
 // later is After by the world's clock.

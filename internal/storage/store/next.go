@@ -6,5 +6,5 @@ import "github.com/driftdesk/driftdesk/internal/base/page"
 func (s *Store) Next(n page.Number) (page.Number, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.index.tree.Next(n)
+	return s.shownTree().Next(n)
 }

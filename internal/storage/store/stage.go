@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
@@ -12,12 +14,16 @@ type stagedBlock struct {
 }
 
 // Stage shows readers blocks that have yet to be appended, from memory and without waiting for the disk.
-// They hide what the store holds for their pages until each has been unstaged. Tree and Len leave them out.
+// They hide what the store holds for their pages until each has been unstaged. Only Tree leaves them out.
 func (s *Store) Stage(blocks []Block) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, b := range blocks {
+		if s.ahead == nil {
+			s.ahead = s.index.tree.Clone()
+		}
 		s.staged[b.Number] = stagedBlock{b, s.staged[b.Number].count + 1}
+		s.ahead.Set(b.Number, b.Hash)
 	}
 }
 
@@ -30,7 +36,18 @@ func (s *Store) Unstage(blocks []Block) {
 			s.staged[b.Number] = stagedBlock{last.Block, last.count - 1}
 		} else {
 			delete(s.staged, b.Number)
+			s.uncover(b.Number)
 		}
+	}
+	if len(s.staged) == 0 {
+		s.ahead = nil
+	}
+}
+
+// uncover shows what has been appended for a page, unless a staged block hides it. The caller holds mu.
+func (s *Store) uncover(n page.Number) {
+	if _, hidden := s.staged[n]; s.ahead != nil && !hidden {
+		s.ahead.Set(n, s.index.tree.Get(n))
 	}
 }
 
@@ -42,11 +59,5 @@ func (s *Store) shown(n page.Number) entry {
 	return s.index.get(n)
 }
 
-// shownTree returns the hashes that readers see. The caller holds mu for writing.
-func (s *Store) shownTree() *hashtree.Tree {
-	tree := s.index.tree.Clone()
-	for n, b := range s.staged {
-		tree.Set(n, b.Hash)
-	}
-	return tree
-}
+// shownTree returns the hashes that readers see. The caller holds mu.
+func (s *Store) shownTree() *hashtree.Tree { return cmp.Or(s.ahead, s.index.tree) }

@@ -30,7 +30,11 @@ func TestReadersSeeStagedBlocksAsIfTheyWereAppended(t *testing.T) {
 			require.NoError(t, b.Unpack(unpacked))
 			got = append(got, b.Hash, page.Sum(unpacked))
 		}
-		return []any{content, hashes, got, s.Hash(1), s.Hash(4)}
+		var held []page.Number
+		for n, ok := s.Next(0); ok; n, ok = s.Next(n + 1) {
+			held = append(held, n)
+		}
+		return []any{content, hashes, got, held, s.Len(), s.Hash(1), s.Hash(4)}
 	}
 	durable := staging.Tree().Root()
 	for _, blocks := range writes {
@@ -38,6 +42,11 @@ func TestReadersSeeStagedBlocksAsIfTheyWereAppended(t *testing.T) {
 		put(t, plain, blocks...)
 		require.Equal(t, view(plain), view(staging))
 	}
+	put(t, staging, blockOf(8, rawContent))
+	put(t, plain, blockOf(8, rawContent))
+	require.Equal(t, view(plain), view(staging))
+	put(t, staging, Block{Number: 8})
+	put(t, plain, Block{Number: 8})
 	require.Equal(t, durable, staging.Tree().Root())
 	for _, blocks := range writes {
 		put(t, staging, blocks...)

@@ -48,6 +48,7 @@ type Store struct {
 	index    index
 	stamp    Stamp
 	staged   map[page.Number]stagedBlock
+	ahead    *hashtree.Tree // the index's with the staged blocks; nil if there are none
 }
 
 // Append stores the blocks, later ones over earlier, along with the stamp. They
@@ -115,6 +116,7 @@ func (s *Store) apply(seg *segment, h head, end int64) {
 	defer s.mu.Unlock()
 	for _, e := range h.entries {
 		s.index.set(e)
+		s.uncover(e.number)
 	}
 	seg.used, s.stamp = end, h.stamp
 }
@@ -133,7 +135,7 @@ func (s *Store) Stamp() Stamp {
 	return s.stamp
 }
 
-// Tree returns the hashes of all pages, in a tree that is the caller's own.
+// Tree returns the hashes of all pages as they have been appended, in a tree that is the caller's own.
 func (s *Store) Tree() *hashtree.Tree {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,14 +146,14 @@ func (s *Store) Tree() *hashtree.Tree {
 func (s *Store) Hash(n page.Number) page.Hash {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.shown(n).hash
+	return s.shownTree().Get(n)
 }
 
 // Len returns the number of pages that are not Absent.
 func (s *Store) Len() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.index.tree.Len()
+	return s.shownTree().Len()
 }
 
 // Bytes returns the size of the store's files.
