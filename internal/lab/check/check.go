@@ -131,7 +131,11 @@ func (c *checker) checkCutovers() {
 			c.noteUncompared(after.process, before.until)
 		default:
 			c.CutoversCompared++
-			if *left != *came {
+			want := *left
+			if before.node.Site() == after.node.Site() { // the disk that the old process hashes is the one that the new is writing
+				want.Disk = came.Disk
+			}
+			if want != *came {
 				c.violate(SameState, after.start.At, "left %s with memory %x and disk %x at step %d, but reached %s with memory %x and disk %x at step %d",
 					before.node, left.Memory, left.Disk, left.Steps, after.node, came.Memory, came.Disk, came.Steps)
 			}

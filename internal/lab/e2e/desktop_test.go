@@ -60,7 +60,6 @@ type desktop struct {
 	history *check.History
 	starts  []start // in order
 	ready   bool
-	shared  bool
 	expired clock.Time    // when it last stopped for want of a lease
 	acked   int           // disk writes
 	attempt cluster.Epoch // the latest that has come to a step
@@ -106,9 +105,6 @@ func (w *world) idle(name string) *desktop {
 func (d *desktop) hear(p probe.Process, e probe.Event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.shared {
-		clear(e.Digest.Disk[:])
-	}
 	d.history.Add(p, e)
 	switch {
 	case e.Kind == probe.Ready:
@@ -121,14 +117,6 @@ func (d *desktop) hear(p probe.Process, e probe.Event) {
 	case e.Kind == probe.Answered && e.Request.Write && e.Request.Err == "":
 		d.acked++
 	}
-}
-
-// sharesDisk leaves the disk out of the desktop's hashes of its cutovers. Inside a site, the disk that
-// the old process hashes is the one that the new process is writing. Its reads are checked as ever.
-func (d *desktop) sharesDisk() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.shared = true
 }
 
 // await waits for a condition, which it tests with the lock held.

@@ -36,7 +36,6 @@ func TestANodeOfAFullSiteIsDrainedByLiveMoves(t *testing.T) {
 	sites[0].Memory = 6 * mib
 	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true})
 	d := w.boot("alice", light())
-	d.sharesDisk()
 	for i := range 5 {
 		w.must("desktop", "create", fmt.Sprint("d", i), "--image", "base", "--site", "north", "--memory", "2MiB", "--workload", "off")
 	}
@@ -108,7 +107,6 @@ func TestARemovedNodeGivesUpAllThatItHeld(t *testing.T) {
 	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true})
 	node := cluster.Node(decode(w.on(desk), new(apiv1.StatusResponse), "status", "--site", "north").GetSites()[0].GetLeader())
 	d, disk, away := w.boot("alice", light()), w.idle("bob").open(baseImage(baseKey)), w.idle("carol").open(baseImage(baseKey))
-	d.sharesDisk()
 	disk.scribble()
 	away.scribble()
 	for _, name := range []string{"alice", "bob", "carol"} {

@@ -152,7 +152,6 @@ func TestConnectionsThroughGateways(t *testing.T) {
 			hop(string(site))
 		}
 		require.Equal(w.t, 3, d.judge().CutoversCompared)
-		d.sharesDisk()
 		hop(string(w.others(d.host())[0]))
 		require.Equal(w.t, 4, d.judge().CutoversCompared)
 	})

@@ -36,7 +36,6 @@ func TestAMoveInsideASite(t *testing.T) {
 	sites[0].Nodes = 4 // so that one node has no replica
 	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true})
 	d, disk := w.boot("alice", light()), w.idle("bob").open(baseImage(baseKey))
-	d.sharesDisk()
 	hops := 0
 	for _, node := range append(w.Nodes(north), d.host()) {
 		if d.writes(); node != d.host() {

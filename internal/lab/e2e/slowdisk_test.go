@@ -124,7 +124,6 @@ func TestAFailedSyncLosesNothingAndIsRepaired(t *testing.T) {
 	} {
 		w.each(name, func(w *world) {
 			d := w.boot(newName(), light())
-			d.sharesDisk()
 			node := victim(d)
 			mend := w.hit(w.syncs("fail"), node)
 			w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(node), "input/output error") })

@@ -95,7 +95,6 @@ func TestMovesGoOnWithinTwoSecondsOfTheirSchedulersDeath(t *testing.T) {
 			schedulers := []cluster.Node{leader(w, north), leader(w, south)}
 			for _, d := range desktops {
 				if slices.Contains(schedulers, d.host()) {
-					d.sharesDisk()
 					move(d, w.others(d.host())[0])
 				}
 			}
