@@ -119,7 +119,7 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 		return spec, invalid("desktop %s: %w", q.GetName(), err)
 	}
 	if settings, _ := qemu.ParseSettings(spec.Args); spec.Guest == qemu.Command && len(settings.SSHKeys) > 0 {
-		if err := s.errIfBesideOlder("an SSH key"); err != nil {
+		if err := s.errIfBesideOlder(ctx, "an SSH key"); err != nil {
 			return spec, err
 		}
 	}

@@ -24,7 +24,7 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 		}
 		set, err := s.hardware(v.Desktop, q)
 		if err == nil {
-			err = s.errIfBesideOlder("changing a desktop's hardware")
+			err = s.errIfBesideOlder(ctx, "changing a desktop's hardware")
 		}
 		if err == nil {
 			err = s.change(ctx, q, set)
@@ -71,8 +71,8 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 }
 
 // errIfBesideOlder refuses what would give some node a desktop that its release cannot run.
-func (s *server) errIfBesideOlder(what string) error {
-	if s.BesideOlder() {
+func (s *server) errIfBesideOlder(ctx context.Context, what string) error {
+	if s.BesideOlder(ctx) {
 		return errorf(connect.CodeFailedPrecondition, "%s needs every node of the cluster to have been upgraded: 'driftdesk status' shows their releases", what)
 	}
 	return nil

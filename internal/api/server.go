@@ -50,8 +50,8 @@ type Config struct {
 	Guests   map[string]guest.Driver
 	Log      *slog.Logger
 
-	// BesideOlder reports whether some node of the cluster is known to run the release before.
-	BesideOlder func() bool
+	// BesideOlder reports whether some node of the cluster runs the release before.
+	BesideOlder func(context.Context) bool
 
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration

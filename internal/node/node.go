@@ -203,7 +203,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, BesideOlder: n.besideOlder, Log: n.log,
+			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, BesideOlder: n.mail.transport.AnyOlder, Log: n.log,
 			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Monitor: monitor, DueWithin: n.cfg.DueWithin(), KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,

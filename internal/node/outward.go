@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
@@ -72,11 +71,4 @@ func (n *node) ownAddresses(ctx context.Context) (nodes outbound.Nodes, _ error)
 		}
 	}
 	return nodes, nil
-}
-
-// besideOlder reports whether some node was last heard to be of the release before, to which a guest that boots now may have to move.
-func (n *node) besideOlder() bool {
-	return slices.ContainsFunc(n.roster.Sites(), func(site cluster.Site) bool {
-		return slices.ContainsFunc(n.roster.Nodes(site), func(other cluster.Node) bool { return n.mail.transport.Speaks(other) == 1 })
-	})
 }

@@ -32,6 +32,7 @@ import (
 var (
 	debianImage = flag.String("debian", "", "an `IMAGE` from deploy/build-debian-image.sh with redis-server and nginx-light, to run in place of the small guest")
 	downloadKiB = flag.Int("download-kib-s", 256, "the `RATE` at which a file is downloaded from the guest while it moves")
+	trafficFor  = flag.Duration("traffic-for", 30*time.Second, "how long the download from a guest is sized to last, and with -debian one run of redis-benchmark")
 	pauseSource = flag.Bool("pause-source", false, "pause the source's whole node through every cutover of a guest's services, and not only the last")
 	linksSeed   = flag.Uint64("links-seed", 1, "the `SEED` of the links' losses while a guest's services move")
 )
@@ -97,7 +98,9 @@ func (s *server) ssh(ctx context.Context, command string) *exec.Cmd {
 // run returns what a command in the guest prints.
 func (s *server) run(command string) string {
 	s.t.Helper()
-	o := finish(s.t, s.ssh(s.soon(), command), s.user.start)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 5*patience)
+	defer cancel()
+	o := finish(s.t, s.ssh(ctx, command), s.user.start)
 	require.Zero(s.t, o.code, "%s: %s%s", command, o.stdout, o.stderr)
 	return strings.TrimSpace(o.stdout)
 }
@@ -116,9 +119,11 @@ func (s *server) session(command string) net.Conn {
 	return ours
 }
 
-// download fetches a file in one request, at a steady rate until hurry ends, and returns its hash.
-// It fails if the file has ended by then.
-func download(hurry context.Context, conn net.Conn, path string, rate int) (string, error) {
+// heldBack is more of a download than the buffers on its way hold, so the guest is still sending while that much is unread.
+const heldBack = 8 << 20
+
+// download fetches a file in one request, and returns its hash. Until hurry ends it reads at a steady rate, and leaves the heldBack.
+func (s *server) download(hurry context.Context, conn net.Conn, path string, rate int64) (string, error) {
 	client := http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}}
 	response, err := client.Get("http://guest/" + path) //nolint:noctx // the connection has a deadline
 	if err != nil {
@@ -126,18 +131,22 @@ func download(hurry context.Context, conn net.Conn, path string, rate int) (stri
 	}
 	defer response.Body.Close()
 	sum := sha256.New()
-	for tick := time.Tick(time.Second / 16); hurry.Err() == nil; <-tick {
-		if _, err := io.CopyN(sum, response.Body, int64(rate/16)); err != nil {
-			return "", fmt.Errorf("the download did not last: %w", err)
+	left := response.ContentLength
+	for tick := time.Tick(time.Second / 16); hurry.Err() == nil && left > heldBack; <-tick {
+		if _, err := io.CopyN(sum, response.Body, rate/16); err != nil {
+			return "", err
 		}
+		left -= rate / 16
 	}
+	<-hurry.Done()
+	s.t.Logf("%d KiB were downloaded during the moves, and %d were left", (response.ContentLength-left)>>10, left>>10)
 	_, err = io.Copy(sum, response.Body)
 	return fmt.Sprintf("%x", sum.Sum(nil)), err
 }
 
 // traffic is an ssh session, a download and redis-benchmark, which all go on until end is called. That checks their outcomes.
 func (s *server) traffic(lasting time.Duration) (ssh net.Conn, end func()) {
-	size := int(lasting.Seconds()) * *downloadKiB
+	size := int(lasting.Seconds())**downloadKiB + heldBack>>10
 	wanted, _, _ := strings.Cut(s.run(fmt.Sprintf("cd /var/www/html && dd if=/dev/urandom of=file bs=64k count=%d 2>/dev/null && sha256sum file", size/64)), " ")
 	web, redis := s.forward(80).open(), s.forward(6379)
 	require.NoError(s.t, web.SetDeadline(time.Now().Add(10*patience)))
@@ -149,12 +158,12 @@ func (s *server) traffic(lasting time.Duration) (ssh net.Conn, end func()) {
 	var got string
 	var increments, runs int
 	clients.Go(func() (err error) {
-		got, err = download(ctx, web, "file", *downloadKiB<<10)
+		got, err = s.download(ctx, web, "file", int64(*downloadKiB)<<10)
 		return err
 	})
 	clients.Go(func() error {
 		// Each of four connections makes a request every 80 ms. With the small guest a run is short, so that the test ends soon after its moves.
-		each := 50 * 5
+		each := 50 * 2
 		if *debianImage != "" {
 			each = 50 * int(lasting.Seconds())
 		}
@@ -175,7 +184,7 @@ func (s *server) traffic(lasting time.Duration) (ssh net.Conn, end func()) {
 		total := finish(s.t, exec.CommandContext(s.soon(), "redis-cli", "-p", redis.port(), "getdel", "counter:__rand_int__"), s.user.start)
 		require.Equal(s.t, fmt.Sprintln(increments), total.stdout)
 		require.NotContains(s.t, redis.said(), "failed")
-		s.t.Logf("%d KiB were downloaded, and redis-benchmark made %d increments in %d runs", size, increments, runs)
+		s.t.Logf("redis-benchmark made %d increments in %d runs", increments, runs)
 	}
 }
 
@@ -224,7 +233,7 @@ func TestAGuestsOwnServicesLastThroughTwentyMoves(t *testing.T) {
 	move(s.desktop, south) // so that both sites have the image and a standby
 
 	heard := s.beacon()
-	ssh, end := s.traffic(150 * time.Second)
+	ssh, end := s.traffic(*trafficFor)
 	var added waits
 	for i := range 20 {
 		to := []cluster.Site{north, south}[i%2]
