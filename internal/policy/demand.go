@@ -63,6 +63,9 @@ type Demand struct {
 	Limit  int64 // the most that it can use, for reasons that lie elsewhere
 	Sent   int64 // bytes that it has written so far
 
+	// Sessions, unless it is zero, is how many its sender can serve at once while that has too much to do.
+	Sessions int64 `cbor:",omitempty"`
+
 	// Sample is set if the flow has been sending.
 	Sample *Sample
 }
@@ -72,6 +75,25 @@ func (d Demand) sane() bool {
 	amount := func(n int64) bool { return n >= 0 && n < 1<<48 }
 	return amount(d.Bytes) && amount(d.Sent) && amount(d.Floor) && d.Limit >= 0 && d.Worth >= 0 && d.Waited >= 0 && d.Class < classes &&
 		(d.Sample == nil || amount(d.Sample.Delivered))
+}
+
+// SessionsAt returns Demand.Sessions for a node whose bulk work may keep so many goroutines busy.
+func SessionsAt(share float64) int64 {
+	if sessions := share * sessionsPerWorker; sessions < mostSessions {
+		return max(int64(sessions), 1)
+	}
+	return 0
+}
+
+// sessionsPerWorker is how many sessions one goroutine's time serves, since each mostly waits for its link.
+const sessionsPerWorker = 4
+
+// weight returns how many of its node's mostSessions the flow takes.
+func (d *Demand) weight() int64 {
+	if d.Sessions <= 0 {
+		return 1
+	}
+	return max(mostSessions/d.Sessions, 1)
 }
 
 // node returns the flow's end at the scheduler's site.

@@ -83,7 +83,9 @@ func (p *plan) offer(e *entry) {
 	case e.Limit == 0:
 		p.called.add(e.Peer)
 	case e.Session:
-		p.sessions.add(e.node())
+		for range e.weight() {
+			p.sessions.add(e.node())
+		}
 	}
 	if e.Class == CutoverClass || e.Class == MoveClass {
 		p.place, p.before = p.place+1, p.before+e.Bytes

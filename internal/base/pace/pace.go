@@ -2,7 +2,7 @@
 //
 // Bulk work is what nobody waits for at that instant: copying memory and disks in and out, repair, compaction, and starting
 // processes. It runs at full speed while the signals are calm. Each time that one of them shows a wait, the share of all that
-// work is halved, and it doubles again for each calm second. The share is a number of goroutines: at 0.5, four pieces of
+// work is halved, or more for a long wait. It doubles again for each calm second. The share is a number of goroutines: at 0.5, four pieces of
 // work that run side by side each rest for seven times as long as they took.
 //
 // Work is never queued and holds nothing while it rests, so pieces may nest, and a small one is not held up by a large one.
@@ -49,11 +49,10 @@ var (
 var process, screens = pacer{doublesIn: time.Second}, pacer{doublesIn: 4 * time.Second}
 
 // ScreensShare is the share of what desktops send to their users. That gives way only to Starvation, and is infinite until then.
-func ScreensShare() float64 {
-	screens.mu.Lock()
-	defer screens.mu.Unlock()
-	return screens.shareNow()
-}
+func ScreensShare() float64 { return screens.allowed() }
+
+// Share is that of bulk work.
+func Share() float64 { return process.allowed() }
 
 // A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
 type Piece struct {
@@ -109,6 +108,12 @@ func (p *pacer) rest(took time.Duration, uncounted int) time.Duration {
 // restAfter is for a rest that is not looked at again, and so must end before the share has changed much.
 func (p *pacer) restAfter(took time.Duration) time.Duration { return min(p.rest(took, 1), p.doublesIn) }
 
+func (p *pacer) allowed() float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shareNow()
+}
+
 func (p *pacer) shareNow() float64 {
 	if p.cut.IsZero() {
 		return math.Inf(1)
@@ -116,12 +121,12 @@ func (p *pacer) shareNow() float64 {
 	return p.share * math.Exp2(float64(time.Since(p.cut))/float64(p.doublesIn))
 }
 
-// slowDown halves the share that is in use, which may be less than is allowed.
-func (p *pacer) slowDown() {
+// slowDown divides the share that is in use, which may be less than is allowed.
+func (p *pacer) slowDown(by float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.cut) >= cutEvery {
-		p.share, p.cut = max(min(p.shareNow(), float64(max(p.workers, 2)))/2, leastShare), time.Now()
+		p.share, p.cut = max(min(p.shareNow(), float64(max(p.workers, 2)))/by, leastShare), time.Now()
 	}
 }
 
@@ -143,9 +148,9 @@ func (s *Signal) Waited(wait time.Duration) {
 		s.period, s.before, s.least = time.Now(), s.least, wait
 	}
 	s.least = min(s.least, wait)
-	unusual := wait > min(s.least, s.before)+s.tolerance
+	over := float64(wait-min(s.least, s.before)) / float64(s.tolerance)
 	s.mu.Unlock()
-	if unusual {
-		s.pacer.slowDown()
+	if over > 1 {
+		s.pacer.slowDown(max(over, 2))
 	}
 }

@@ -79,9 +79,9 @@ func TestASmallPieceRestsLittleBesideLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer()
 		large := p.begin()
-		p.slowDown()
+		p.slowDown(2)
 		time.Sleep(100 * piece)
-		p.slowDown()
+		p.slowDown(2)
 		small := p.begin()
 		time.Sleep(piece)
 		small.End()
@@ -106,7 +106,7 @@ func TestAGateSpacesStartsOnlyWhileDesktopsWait(t *testing.T) {
 		require.Zero(t, pass())
 		for range 4 {
 			time.Sleep(cutEvery)
-			g.pacer.slowDown()
+			g.pacer.slowDown(2)
 		}
 		require.Greater(t, pass(), 2*crowd*piece)
 	})

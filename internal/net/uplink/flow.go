@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -220,6 +221,7 @@ func (f *Flow) tell(done bool) {
 	now := clock.Now()
 	up, down, via := f.claim.Tell(now, f.pacer.Usage(now, f.claim.Status(now), policy.Path(stats)), done)
 	f.mu.Unlock()
+	up.Sessions = policy.SessionsAt(pace.Share())
 	if via != "" && !f.inbound {
 		f.link.send(f.link.cfg.Self, up)
 	}
