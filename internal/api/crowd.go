@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// callWork is about what a call costs the node that takes it.
-	callWork = 500 * time.Microsecond
+	// callWork is about what a call costs, with the entry in the ledger that it may lead to.
+	callWork = 1500 * time.Microsecond
 
 	// A node that has lost its lease turns away this many calls a second at once, so that their clients try another.
 	promptRefusals = 50

@@ -69,8 +69,14 @@ func New(c config.Client, opts ...Option) *Client {
 }
 
 // Client returns a Client for passing one caller's calls on. It repeats none, and needs no Close.
-func (t *Transport) Client(token string, addresses ...string) *Client {
-	return newClient(route{t, token, addresses}, 0)
+func (t *Transport) Client(token, address string) *Client {
+	key := passage{token, address}
+	c, ok := t.clients.Get(key)
+	if !ok {
+		c = newClient(route{t, token, []string{address}}, 0)
+		t.clients.Add(key, c)
+	}
+	return c
 }
 
 func newClient(r route, patience time.Duration) *Client {

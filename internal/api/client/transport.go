@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/cork"
@@ -44,14 +45,21 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
+	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
 
 	mu     sync.Mutex // guards failed
 	failed map[string]time.Time
 }
 
+// keptClients bounds the Clients that a Transport keeps for passing calls on.
+const keptClients = 128
+
+type passage struct{ token, address string }
+
 // NewTransport returns a Transport that talks only to nodes that the authority certified.
 func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
 	t := &Transport{authority: authority, tls: authority.APIClientTLS(), dialer: dialer, failed: map[string]time.Time{}}
+	t.clients, _ = lru.New[passage, *Client](keptClients) // fails only for a size below one
 	t.tls.NextProtos = []string{"h2"}
 	t.http = &http.Transport{
 		DialTLSContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return t.dial(ctx, address) },

@@ -67,7 +67,7 @@ func Begin() Piece { return process.begin() }
 func (p Piece) End() {
 	defer p.pacer.count(-1)
 	for ended := time.Now(); ; {
-		left := p.pacer.rest(ended.Sub(p.began), 0) - time.Since(ended)
+		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
 		if left <= 0 {
 			return
 		}
@@ -98,15 +98,20 @@ func (p *pacer) count(workers int) {
 	p.workers += workers
 }
 
-func (p *pacer) rest(took time.Duration, uncounted int) time.Duration {
+func (p *pacer) rest(took time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	rests := max(float64(p.workers+uncounted)/p.shareNow()-1, 0)
-	return min(time.Duration(rests*float64(took)), longestRest)
+	return min(restFor(took, p.workers, p.shareNow()), longestRest)
 }
 
-// restAfter is for a rest that is not looked at again, and so must end before the share has changed much.
-func (p *pacer) restAfter(took time.Duration) time.Duration { return min(p.rest(took, 1), p.doublesIn) }
+func restFor(took time.Duration, workers int, share float64) time.Duration {
+	return time.Duration(max(float64(workers)/share-1, 0) * float64(took))
+}
+
+// restAfter is for work that has the share to itself. Its rest is not looked at again, and so ends before the share has changed much.
+func (p *pacer) restAfter(took time.Duration) time.Duration {
+	return min(restFor(took, 1, p.allowed()), p.doublesIn)
+}
 
 func (p *pacer) allowed() float64 {
 	p.mu.Lock()

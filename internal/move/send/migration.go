@@ -26,7 +26,9 @@ type migration struct {
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
 func (m *migration) run(ctx, turn context.Context) error {
 	t, s := m.transfer, m.transfer.sender
-	s.tracker.follow(t.flow)
+	if s.tracker.follow(t.flow); t.session == nil {
+		s.mover.sizing.Wait(ctx)
+	}
 	if err := m.survey(ctx); err != nil {
 		return err
 	}

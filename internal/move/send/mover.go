@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move"
@@ -20,6 +21,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
+
+// sizingWork is about what it takes to size a move whose desktop has been scanned before.
+const sizingWork = 4 * time.Millisecond
 
 // A Mover carries out the moves of the desktops that its node hosts, and copies them ahead to where they are likely to go.
 type Mover struct {
@@ -30,6 +34,7 @@ type Mover struct {
 	streams *session.Streams
 	encoder *encoder
 	early   chan struct{} // held by the moves that have opened a session before their turn
+	sizing  *pace.Gate    // before a move that has no session looks at its desktop
 
 	mu       sync.Mutex
 	desktops map[string]*desktop
@@ -58,7 +63,7 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Mover{
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
-		desktops: map[string]*desktop{}, origins: map[string]origin{},
+		sizing: pace.NewGate(sizingWork), desktops: map[string]*desktop{}, origins: map[string]origin{},
 	}
 }
 

@@ -58,7 +58,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{trust: &Trust{cert: cert}, key: key}, nil
+	return &Authority{trust: newTrust(cert), key: key}, nil
 }
 
 // LoadAuthority reads the folder that [Authority.Save] wrote.

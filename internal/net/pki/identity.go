@@ -31,7 +31,7 @@ func LoadIdentity(dir string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{trust: &Trust{cert: authority}}
+	id := &Identity{trust: newTrust(authority)}
 	if id.Keys, err = loadKeys(dir); err != nil {
 		return nil, err
 	}

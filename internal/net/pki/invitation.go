@@ -89,7 +89,7 @@ func (i Invitation) FetchTrust(ctx context.Context) (*Trust, error) {
 	}
 	defer conn.Close()
 	for _, cert := range conn.(*tls.Conn).ConnectionState().PeerCertificates {
-		if trust := (&Trust{cert: cert}); trust.Fingerprint() == i.Cluster {
+		if trust := newTrust(cert); trust.Fingerprint() == i.Cluster {
 			return trust, nil
 		}
 	}

@@ -95,6 +95,10 @@ func (a *Authority) Token(o Operator) (string, error) {
 
 // VerifyToken returns the bearer of a token, if the authority signed it and it has not expired.
 func (t *Trust) VerifyToken(token string) (Operator, error) {
+	if o, ok := t.verified.Load(token); ok && time.Now().Before(o.(Operator).Expires) {
+		return o.(Operator), nil
+	}
+	t.verified.Delete(token)
 	var c claims
 	_, err := jwt.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return t.cert.PublicKey, nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(),
@@ -106,5 +110,6 @@ func (t *Trust) VerifyToken(token string) (Operator, error) {
 	if err := o.Check(); err != nil {
 		return Operator{}, fmt.Errorf("token has invalid claims: %w", err)
 	}
+	t.verified.Store(token, o)
 	return o, nil
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
+	"sync"
 )
 
 // serverName is in every node's certificate. Clients ask for it in place of the
@@ -17,7 +18,12 @@ const serverName = "node.driftdesk.internal"
 // operators from strangers, and is no secret. Its text form is PEM.
 type Trust struct {
 	cert *x509.Certificate
+
+	// verified maps the tokens that cert's key has signed to their Operators. A signature takes longer to check than most calls take.
+	verified *sync.Map
 }
+
+func newTrust(cert *x509.Certificate) *Trust { return &Trust{cert, new(sync.Map)} }
 
 // MarshalText returns the certificate as PEM.
 func (t *Trust) MarshalText() ([]byte, error) { return encodeCertificate(t.cert), nil }
@@ -31,7 +37,7 @@ func (t *Trust) UnmarshalText(text []byte) error {
 	if _, ok := cert.PublicKey.(ed25519.PublicKey); !ok || !cert.IsCA {
 		return errors.New("the certificate is not an authority's")
 	}
-	t.cert = cert
+	*t = *newTrust(cert)
 	return nil
 }
 
