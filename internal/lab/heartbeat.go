@@ -11,7 +11,7 @@ import (
 const (
 	quickMove = time.Second // may be over before the lab hears of any stage
 
-	// While this many desktops have it, a new request is one of a crowd, and has to wait its turn.
+	// While this many desktops have it, a move is one of a crowd, and gets it only once its attempt has opened.
 	fewMoves = 16
 
 	// What is left counts before encoding, so both margins are wide.
@@ -22,8 +22,10 @@ const (
 // tuneHeartbeat gives a desktop the heartbeat that its moves need. The caller holds its lock.
 func (r *run) tuneHeartbeat(d *desktop) {
 	fine := slices.ContainsFunc(d.open, func(m *move) bool {
-		quick := r.now().Sub(m.due) < quickMove && (d.fine || r.fine.Load() < fewMoves)
-		return d.paused != 0 || quick || m.nearPause()
+		if d.paused != 0 || m.state.GetState() >= apiv1.MoveState_MOVE_STATE_CUTOVER {
+			return true
+		}
+		return (r.now().Sub(m.due) < quickMove || m.nearPause()) && (d.fine || r.fine.Load() < fewMoves)
 	})
 	if fine != d.fine {
 		if d.fine = fine; fine {
@@ -39,11 +41,6 @@ func (r *run) tuneHeartbeat(d *desktop) {
 }
 
 func (m *move) nearPause() bool {
-	switch s := m.state; s.GetState() {
-	case apiv1.MoveState_MOVE_STATE_UNSPECIFIED, apiv1.MoveState_MOVE_STATE_WAITING:
-		return false
-	case apiv1.MoveState_MOVE_STATE_COPYING:
-		return float64(s.GetBytesLeft()) <= max(nearBytes, nearTime.Seconds()*float64(s.GetLinkBytesPerSecond()))
-	}
-	return true
+	s := m.state
+	return s.GetState() == apiv1.MoveState_MOVE_STATE_COPYING && float64(s.GetBytesLeft()) <= max(nearBytes, nearTime.Seconds()*float64(s.GetLinkBytesPerSecond()))
 }
