@@ -20,6 +20,10 @@ const (
 	// leastShare keeps moves and repairs going when something else is what makes desktops wait.
 	leastShare = 0.25
 
+	// A wait of so many times its tolerance is close to breaking a promise, and may cut the share further.
+	dire      = 5
+	direShare = leastShare / 4
+
 	// Waits that end within cutEvery of each other mostly had one cause, and count as one.
 	cutEvery = 200 * time.Millisecond
 
@@ -131,7 +135,11 @@ func (p *pacer) slowDown(by float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.cut) >= cutEvery {
-		p.share, p.cut = max(min(p.shareNow(), float64(max(p.workers, 2)))/by, leastShare), time.Now()
+		used, least := min(p.shareNow(), float64(max(p.workers, 2))), leastShare
+		if by >= dire {
+			least = direShare
+		}
+		p.share, p.cut = max(used/by, min(used, least)), time.Now()
 	}
 }
 
