@@ -58,7 +58,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
 	t, s := m.transfer, m.transfer.sender
 	known := s.mirror.Known()
-	if release = func() {}; known {
+	if release = func() {}; known || !s.mover.inquiries.Allow() {
 		m.want()
 	} else {
 		t.want(m.policy.Need(policy.InquiryBytes))

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -25,6 +27,8 @@ import (
 // sizingWork is about what it takes to size a move whose desktop has been scanned before.
 const sizingWork = 4 * time.Millisecond
 
+const inquiriesEachSecond, inquiriesAtOnce = 0.5, 4
+
 // A Mover carries out the moves of the desktops that its node hosts, and copies them ahead to where they are likely to go.
 type Mover struct {
 	cfg     move.Config
@@ -35,6 +39,10 @@ type Mover struct {
 	encoder *encoder
 	early   chan struct{} // held by the moves that have opened a session before their turn
 	sizing  *pace.Gate    // before a move that has no session looks at its desktop
+
+	// inquiries bounds the moves that go ahead of the queue to learn what their receivers hold. Each keeps
+	// its session afterwards. Any others queue as first visits, and try again when they are next sized.
+	inquiries *rate.Limiter
 
 	mu       sync.Mutex
 	desktops map[string]*desktop
@@ -63,7 +71,8 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Mover{
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
-		sizing: pace.NewGate(sizingWork), desktops: map[string]*desktop{}, origins: map[string]origin{},
+		sizing: pace.NewGate(sizingWork), inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
+		desktops: map[string]*desktop{}, origins: map[string]origin{},
 	}
 }
 

@@ -197,9 +197,12 @@ func (f *Flow) run() {
 	for {
 		f.mu.Lock()
 		now := clock.Now()
-		wait := f.claim.Due(now).Sub(now)
+		wait, known := f.claim.Due(now).Sub(now), f.claim.Status(now).Known
 		f.mu.Unlock()
 		if wait <= 0 {
+			if !known {
+				f.awaitTurnToAsk()
+			}
 			f.tell(false)
 			continue
 		}
@@ -209,6 +212,16 @@ func (f *Flow) run() {
 		case <-f.closed:
 			return
 		}
+	}
+}
+
+// awaitTurnToAsk keeps the flows that have had no answer from swamping a scheduler that is only slow.
+func (f *Flow) awaitTurnToAsk() {
+	turn := f.link.unanswered.Reserve()
+	select {
+	case <-time.After(turn.Delay()):
+	case <-f.closed:
+		turn.Cancel()
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -19,6 +21,12 @@ import (
 
 // planGap lets a crowd of demands share one plan.
 const planGap = 2 * time.Millisecond
+
+// planRests is how many times its own length the scheduler rests after a plan, if that is longer than planGap.
+const planRests = 4
+
+// mostUnanswered is how many demands a second a node sends for flows that have not heard from both their schedulers.
+const mostUnanswered = 400
 
 var messages = wire.NewUnion(map[byte]any{1: policy.Demand{}, 2: policy.Grant{}})
 
@@ -39,6 +47,8 @@ type Link struct {
 	wake  chan struct{}
 	users meters
 
+	unanswered *rate.Limiter // of demands
+
 	mu       sync.Mutex
 	up, down policy.Schedule
 	flows    map[uint64]*Flow
@@ -46,7 +56,10 @@ type Link struct {
 
 // New returns a link that schedules nothing until it is run.
 func New(cfg Config) *Link {
-	return &Link{cfg: cfg, wake: make(chan struct{}, 1), flows: map[uint64]*Flow{}, users: meters{wake: make(chan struct{}, 1), all: map[route]*meter{}}}
+	return &Link{
+		unanswered: rate.NewLimiter(mostUnanswered, mostUnanswered/4),
+		cfg:        cfg, wake: make(chan struct{}, 1), flows: map[uint64]*Flow{}, users: meters{wake: make(chan struct{}, 1), all: map[route]*meter{}},
+	}
 }
 
 // Settings returns what the operator has said about this site's uplink.
@@ -113,6 +126,7 @@ func (l *Link) Run(ctx context.Context) error {
 		}
 		scheduler, settings := l.cfg.Site()
 		l.mu.Lock()
+		began := time.Now()
 		if scheduler != l.cfg.Self {
 			l.up, l.down = policy.Schedule{}, policy.Schedule{}
 		}
@@ -120,11 +134,12 @@ func (l *Link) Run(ctx context.Context) error {
 		if again = nil; !l.up.Idle() || !l.down.Idle() {
 			again = time.After(policy.AdjustEvery)
 		}
+		rest := min(max(planGap, planRests*time.Since(began)), policy.AdjustEvery)
 		l.mu.Unlock()
 		for _, g := range grants {
 			l.send(g.Flow.Node, g)
 		}
-		time.Sleep(planGap)
+		time.Sleep(rest)
 	}
 }
 
