@@ -240,7 +240,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	switch msg := msg.(type) {
 	case Lost:
 		if !local {
-			a.standing.siteLost(from.Node)
+			a.standing.heardLost(a.site(), from.Node)
 		} else if a.joined != 0 {
 			a.quit(ErrLost)
 		}

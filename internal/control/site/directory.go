@@ -47,7 +47,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case ListNames:
 		a.nameSync.asked(from, msg)
 	case NameList:
-		a.nameSync.answered(from.Site(), msg)
+		a.nameSync.answered(from, msg)
 	}
 }
 

@@ -35,8 +35,6 @@ type nameSync struct {
 	view  uint64
 	began clock.Time
 	parts map[cluster.Site]*rollCall // nil while there is no name sync
-
-	losing bool // a LoseSite is on its way into the ledger
 }
 
 type rollCall struct {
@@ -80,7 +78,7 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	if !m.Current() {
 		return
 	}
-	m.hearOfLosses(from.Site(), q.Lost)
+	m.hearOfLosses(from, q.Lost)
 	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost()}}
 	if q.View == answer.View && !m.ledger.Settling() {
 		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll)
@@ -90,19 +88,17 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	m.Send(from, answer)
 }
 
-// hearOfLosses locks out a site that an operator has declared lost at another. The next message brings up any more.
-func (m *nameSync) hearOfLosses(from cluster.Site, lost []cluster.Site) {
+func (m *nameSync) hearOfLosses(from cluster.Node, lost []cluster.Site) {
 	for _, site := range lost {
-		if c := (ledger.LoseSite{Site: site, Hearsay: true}); !m.losing && m.ledger.MayHearOf(site) {
-			m.losing = true
-			event := ledger.Event{Action: "site.lose", Subject: string(site), Detail: "as an operator had told site " + string(from)}
-			m.Propose(ledger.Order{Command: c, Event: event}, func(error) { m.losing = false })
+		if site != m.site() {
+			m.standing.heardLost(site, from)
 		}
 	}
 }
 
-func (m *nameSync) answered(site cluster.Site, msg NameList) {
-	m.hearOfLosses(site, msg.Lost)
+func (m *nameSync) answered(from cluster.Node, msg NameList) {
+	m.hearOfLosses(from, msg.Lost)
+	site := from.Site()
 	call := m.parts[site]
 	if call == nil || call.proposing || msg.View != m.view || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return

@@ -37,7 +37,7 @@ const (
 // ErrSiteLost is why the daemons of a site that has been declared lost stop.
 var ErrSiteLost = errors.New("an operator has declared this node's site lost, so it runs no desktop, and leaves its data as it is")
 
-// The messages by which a node that has been away asks after its site. A site that has lost it answers any message with Lost.
+// The messages by which a node asks whether another site is there, and still counts its own. One that does not answers any message with Lost.
 type (
 	// AmILost asks.
 	AmILost struct{ Nonce uint64 }
@@ -56,6 +56,7 @@ type standing struct {
 	sure    clock.Time // until when it need not ask
 	told    clock.Time
 	lost    bool
+	reports map[cluster.Site]*report
 }
 
 func newStanding(a *Agent) (*standing, error) {
@@ -65,7 +66,7 @@ func newStanding(a *Agent) (*standing, error) {
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	s := &standing{Agent: a}
+	s := &standing{Agent: a, reports: map[cluster.Site]*report{}}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
 	return s, nil
 }
@@ -102,19 +103,26 @@ func (s *standing) others() []cluster.Site {
 }
 
 func (s *standing) ask() {
-	switch sites := s.others(); {
-	case s.nonce == 0:
-	case s.now() >= s.giveUp:
+	switch r := s.reports[s.site()]; {
+	case s.nonce == 0 || s.lost:
+	case s.now() >= s.giveUp && (r == nil || r.denied):
 		s.answered(s.nonce)
 	default:
-		for _, i := range s.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
-			s.sendSite(sites[i], s.cfg.Rand.IntN(1<<16), AmILost{s.nonce})
-		}
+		s.askSome(s.others(), s.nonce)
 		s.alarm.In(askRepeat)
 	}
 }
 
+func (s *standing) askSome(sites []cluster.Site, nonce uint64) {
+	for _, i := range s.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
+		s.sendSite(sites[i], s.cfg.Rand.IntN(1<<16), AmILost{nonce})
+	}
+}
+
 func (s *standing) answered(nonce uint64) {
+	for _, r := range s.reports {
+		r.denied = r.denied || r.nonce == nonce
+	}
 	if nonce == s.nonce && nonce != 0 {
 		s.nonce, s.sure = 0, s.now().Add(askAfter)
 		s.leased(s.offered)
@@ -135,13 +143,13 @@ func (s *standing) tell() {
 }
 
 // siteLost ends the node's desktops at once, and its daemon once no later one could start.
-func (s *standing) siteLost(by cluster.Node) {
+func (s *standing) siteLost(by cluster.Site) {
 	if s.lost {
 		return
 	}
 	s.lost = true
 	s.halt()
 	var err error
-	note := fmt.Appendf(nil, "Node %s said at %s that site %s has been declared lost.\n", by, s.cfg.Loop.Wall().UTC().Format(time.RFC3339), s.site())
+	note := fmt.Appendf(nil, "Site %s said at %s that site %s has been declared lost.\n", by, s.cfg.Loop.Wall().UTC().Format(time.RFC3339), s.site())
 	s.cfg.Loop.Go(func() { err = vfs.WriteFile(s.cfg.LedgerFS, path.Join(s.cfg.Dir, lostFile), note) }, func() { s.quit(errors.Join(ErrSiteLost, err)) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -242,5 +243,21 @@ func TestALostSiteThatWasOnlyCutOffStopsOnceItIsReached(t *testing.T) {
 		cut.heal()
 		s.until("the desktop stops", soon, func() bool { return s.d.running() == nil })
 		s.d.deleted = true
+	})
+}
+
+func TestOneSitesWordOfALossIsNotTakenIfAnotherDeniesIt(t *testing.T) {
+	play(t, func(s stage) {
+		liar := s.node("c/1").daemon
+		for range 10 {
+			liar.post(func() {
+				for _, n := range slices.Concat(s.site("a"), s.site("b")) {
+					liar.agent.Send(n.name, site.Lost{})
+					liar.agent.Send(n.name, site.ListNames{Lost: []cluster.Site{"a", "b"}})
+				}
+			})
+			s.keepsWriting(time.Second)
+		}
+		s.tour("b")
 	})
 }
