@@ -101,7 +101,7 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	require.Regexp(t, "alice +running +north/", w.must("desktop", "recover", "alice", "--yes"))
 	require.NotEqual(t, string(first), alice.show().GetHost())
 	require.Greater(t, alice.show().GetEpoch(), plan.GetRecoveries()[0].GetLost().GetEpoch())
-	alice = alice.desktop.open(left)
+	alice = alice.open(left)
 	alice.compare()
 	alice.stall("its site was lost")
 	alice.refusesAll(seen)
@@ -167,7 +167,7 @@ func TestADiskThatNeverRestsIsRecoveredAsItWasAtOneMoment(t *testing.T) {
 
 	w.must("site", "declare-lost", "north", "--yes")
 	asOf := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "--yes").GetRecoveries()[0].GetLost().GetCheckpoints()[0].GetAsOf().AsTime()
-	m = m.desktop.open(baseImage(baseKey))
+	m = m.open(baseImage(baseKey))
 	got, last := make([]byte, slots*page.Size), 0
 	require.NoError(t, m.device.ReadAt(w.soon(), got, 0))
 	for i := range slots {
