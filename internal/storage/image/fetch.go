@@ -53,9 +53,10 @@ func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[c
 type repair struct {
 	name    page.Hash
 	file    *os.File
-	partial bool         // file is not yet the node's own copy
-	indexed *layer.File  // file, once its index is good
-	wanted  []layer.Span // the slots still wrong, once indexed is set
+	writer  *steadyWriter // of file
+	partial bool          // file is not yet the node's own copy
+	indexed *layer.File   // file, once its index is good
+	wanted  []layer.Span  // the slots still wrong, once indexed is set
 }
 
 // startRepair works on the node's own copy if there is one. Otherwise it uses a
@@ -64,19 +65,20 @@ func (l *Library) startRepair(name page.Hash) (*repair, error) {
 	own := LayerPath(l.dir, name)
 	file, err := os.OpenFile(own, os.O_RDWR, 0)
 	if !errors.Is(err, fs.ErrNotExist) {
-		return &repair{name: name, file: file}, err
+		return &repair{name: name, file: file, writer: &steadyWriter{file: file}}, err
 	}
 	if file, err = os.OpenFile(own+partialSuffix, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
+	writer := &steadyWriter{file: file}
 	if info, err := file.Stat(); err == nil && info.Size() == 0 {
-		l.salvage(file, name)
+		l.salvage(io.NewOffsetWriter(writer, 0), name)
 	}
-	return &repair{name: name, file: file, partial: true}, nil
+	return &repair{name: name, file: file, writer: writer, partial: true}, nil
 }
 
 // salvage copies as much of the shared copy as it can. The rest is fetched, so no failure matters.
-func (l *Library) salvage(dst *os.File, name page.Hash) {
+func (l *Library) salvage(dst io.Writer, name page.Hash) {
 	if path, _, err := l.locate(name); err == nil {
 		if src, err := os.Open(path); err == nil {
 			_, _ = io.Copy(dst, src)
@@ -179,7 +181,7 @@ func (r *repair) receiveIndex(answer *chunkReader) error {
 		if err != nil {
 			return err
 		}
-		if _, err := r.file.WriteAt(chunk, offset); err != nil {
+		if _, err := r.writer.WriteAt(chunk, offset); err != nil {
 			return err
 		}
 	}
@@ -197,7 +199,7 @@ func (r *repair) receiveBlocks(answer *chunkReader, spans []layer.Span) error {
 			if r.indexed.Match(int(offset/page.Size), chunk) != nil {
 				return errors.New("it sent a block that does not match its hash")
 			}
-			if _, err := r.file.WriteAt(chunk, offset); err != nil {
+			if _, err := r.writer.WriteAt(chunk, offset); err != nil {
 				return err
 			}
 			r.wanted[0].First += uint32(length / page.Size)

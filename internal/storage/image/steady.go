@@ -1,0 +1,25 @@
+package image
+
+import (
+	"os"
+	"sync/atomic"
+
+	"github.com/driftdesk/driftdesk/internal/base/pace"
+)
+
+const syncEvery = 8 << 20
+
+// A steadyWriter syncs a file as it writes it. Desktops' own syncs would wait behind a whole layer that was flushed at once.
+type steadyWriter struct {
+	file    *os.File
+	written atomic.Int64
+}
+
+func (w *steadyWriter) WriteAt(p []byte, off int64) (int, error) {
+	n, err := w.file.WriteAt(p, off)
+	if total := w.written.Add(int64(n)); err == nil && total/syncEvery != (total-int64(n))/syncEvery {
+		defer pace.Begin().End()
+		err = w.file.Sync()
+	}
+	return n, err
+}
