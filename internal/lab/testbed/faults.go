@@ -112,7 +112,7 @@ func (c *Cluster) CrowdDisk(name cluster.Node, spare int64) (Undo, error) {
 	}, func(n *node) error { return os.Remove(n.inside(n.disk.ballast())) })
 }
 
-// SlowDisk makes each sync that a node begins take longer by the delay. It needs Options.SlowDisks.
+// SlowDisk makes each of a node's syncs take longer by the delay, or until Undo. It needs Options.SlowDisks.
 func (c *Cluster) SlowDisk(name cluster.Node, delay time.Duration) (Undo, error) {
 	braking := func(delay time.Duration) func(*node) error {
 		return func(n *node) error {

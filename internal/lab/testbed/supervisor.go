@@ -65,7 +65,7 @@ type supervisor struct {
 func supervise() error {
 	const exitsFD = 3
 	unix.CloseOnExec(exitsFD)
-	s := &supervisor{exits: os.NewFile(exitsFD, "exits")}
+	s := &supervisor{exits: os.NewFile(exitsFD, "exits"), syncs: syncBrake{held: map[uint64]*time.Timer{}}}
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return fmt.Errorf("adopt orphans: %w", err)
 	}
@@ -122,7 +122,7 @@ func (s *supervisor) obey(o order) error {
 		signalEach(unix.SIGCONT, s.stopped...)
 		s.stopped = nil
 	case brake:
-		s.syncs.delay.Store(int64(o.Delay))
+		s.syncs.set(o.Delay)
 	case halt:
 		return s.halt()
 	}

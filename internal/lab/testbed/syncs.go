@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -14,7 +14,34 @@ import (
 
 // A syncBrake delays the syncs of the processes that it starts. The kernel stops each
 // in a seccomp filter until the brake lets it go on, so the program needs no hook.
-type syncBrake struct{ delay atomic.Int64 }
+type syncBrake struct {
+	mu    sync.Mutex
+	delay time.Duration
+	held  map[uint64]*time.Timer // by call
+}
+
+// set changes the delay, and lets go of the syncs that are held.
+func (b *syncBrake) set(delay time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.delay = delay
+	for _, timer := range b.held {
+		if timer.Stop() {
+			timer.Reset(0)
+		}
+	}
+}
+
+func (b *syncBrake) hold(call uint64, release func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held[call] = time.AfterFunc(b.delay, func() {
+		release()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		delete(b.held, call)
+	})
+}
 
 // The kernel's struct seccomp_notif and struct seccomp_notif_resp.
 type (
@@ -87,7 +114,7 @@ func (b *syncBrake) serve(listener *os.File) {
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
 				continue // the caller was interrupted, and will call again
 			}
-			time.AfterFunc(time.Duration(b.delay.Load()), func() {
+			b.hold(call.id, func() {
 				answer := &seccompAnswer{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 				_ = conn.Control(func(fd uintptr) { // fails if the caller has been killed
 					_, _, _ = unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(answer)))

@@ -224,6 +224,8 @@ func TestASlowDiskDelaysEverySyncUntilItIsUndone(t *testing.T) {
 
 	undo, err = c.SlowDisk(victim, time.Hour)
 	require.NoError(t, err)
-	require.NoError(t, undo())
+	undone := make(chan error)
+	time.AfterFunc(silence, func() { undone <- undo() })
 	require.Empty(t, tell(t, c, victim, "sync file"))
+	require.NoError(t, <-undone)
 }
