@@ -113,18 +113,19 @@ type Member struct {
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 
-	conf     *pb.ConfState
-	applied  uint64
-	lead     uint64
-	leader   atomic.Pointer[cluster.Node] // its name
-	heard    clock.Time                   // from the leader
-	campaign clock.Time
-	ticked   clock.Time
-	asked    clock.Time
-	leased   clock.Time
-	barriers []raft.ReadState // confirmed, and waiting for their entries
-	handling bool
-	beating  bool // Raft's clock has just ticked
+	conf       *pb.ConfState
+	applied    uint64
+	lead       uint64
+	leader     atomic.Pointer[cluster.Node] // its name
+	heard      clock.Time                   // from the leader
+	campaign   clock.Time
+	handOverAt clock.Time // not before
+	ticked     clock.Time
+	asked      clock.Time
+	leased     clock.Time
+	barriers   []raft.ReadState // confirmed, and waiting for their entries
+	handling   bool
+	beating    bool // Raft's clock has just ticked
 
 	unsaved  int    // bytes applied since the last snapshot began
 	changed  uint64 // the index at which conf last did

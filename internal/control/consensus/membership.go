@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +12,9 @@ import (
 
 const (
 	voters = 3
+
+	// A leader takes no entries while it hands over, and one that tried without a break could never record that its successor is dead.
+	handOverEvery = 2 * time.Second
 
 	// A forced log starts this far ahead, so that no node that missed the event can rival it.
 	forcedLead = 1 << 20
@@ -66,7 +70,8 @@ func (m *Member) Rebalance(fitness func(cluster.Node) Fitness) {
 
 // HandOver asks another voter to lead, once it has the whole log. Only the leader's call has any effect.
 func (m *Member) HandOver(to cluster.Node) {
-	if _, ok := m.Leading(); ok {
+	if _, ok := m.Leading(); ok && m.cfg.Loop.Now() >= m.handOverAt {
+		m.handOverAt = m.cfg.Loop.Now().Add(handOverEvery)
 		m.raft.TransferLeader(raftID(to))
 		m.handleReady()
 	}

@@ -14,6 +14,7 @@ type Vitals struct {
 	Sync      time.Duration // of its last probe, or of the one under way if that is longer
 	Late      time.Duration // three in ten of its timers are, or more
 	Loss      float64       // the share of pings, on its best path
+	Gaps      int           // the runs of them that were lost, likewise
 	RoundTrip time.Duration // likewise
 	Space     ledger.Space
 }
@@ -22,7 +23,7 @@ type Vitals struct {
 const (
 	slowSync      = 80 * time.Millisecond
 	lateTimer     = 40 * time.Millisecond
-	lossy         = 0.05
+	mostGaps      = 2
 	longRoundTrip = 50 * time.Millisecond
 )
 
@@ -56,7 +57,7 @@ type sign struct {
 var signs = [...]sign{
 	timeSign(ledger.Starved, lateTimer, "its timers are %v late", func(v Vitals) time.Duration { return v.Late }),
 	timeSign(ledger.SlowDisk, slowSync, "a sync takes %v or more", func(v Vitals) time.Duration { return v.Sync }),
-	{ledger.Lossy, func(v Vitals) float64 { return v.Loss / lossy }, func(v Vitals) string { return fmt.Sprintf("%.0f%% of its pings are lost", 100*v.Loss) }},
+	{ledger.Lossy, func(v Vitals) float64 { return float64(v.Gaps) / mostGaps }, func(v Vitals) string { return fmt.Sprintf("%.0f%% of its pings are lost", 100*v.Loss) }},
 	timeSign(ledger.Delayed, longRoundTrip, "a round trip in its site takes %v", func(v Vitals) time.Duration { return v.RoundTrip }),
 	{ledger.FullDisk, fullness, func(Vitals) string { return "its desktops' writes are held back" }},
 }

@@ -38,7 +38,7 @@ func (b *bench) hold(length time.Duration, mine Vitals, partners ...Vitals) (a l
 func TestANodeThatStandsOutNamesTheCause(t *testing.T) {
 	for cause, v := range map[ledger.Cause]Vitals{
 		ledger.SlowDisk: slow,
-		ledger.Lossy:    with(func(v *Vitals) { v.Loss = 0.3 }),
+		ledger.Lossy:    with(func(v *Vitals) { v.Loss, v.Gaps = 0.3, 8 }),
 		ledger.Delayed:  with(func(v *Vitals) { v.RoundTrip = 150 * time.Millisecond }),
 		ledger.FullDisk: with(func(v *Vitals) { v.Space.Free = 1 << 20 }),
 		ledger.Starved:  with(func(v *Vitals) { v.Late, v.Sync, v.RoundTrip = time.Second, time.Second, time.Second }),
@@ -76,8 +76,8 @@ func TestANodeThatRelapsesWaitsLongerEachTime(t *testing.T) {
 	require.Zero(t, b.hold(leastProbation, well, well))
 }
 
-func TestOneOutageIsNoLoss(t *testing.T) {
-	loss := func(lost func(i int) bool) float64 {
+func TestAnOutageIsOneGap(t *testing.T) {
+	loss := func(lost func(i int) bool) []any {
 		var p path
 		var now clock.Time
 		for i := range 2 * keptPings {
@@ -86,8 +86,9 @@ func TestOneOutageIsNoLoss(t *testing.T) {
 				p.answered(now.Add(time.Millisecond), Pong{Sent: now})
 			}
 		}
-		return p.loss(now.Add(lostAfter))
+		share, gaps := p.loss(now.Add(lostAfter))
+		return []any{share, gaps}
 	}
-	require.Zero(t, loss(func(i int) bool { return i > 50 && i < 70 }))
-	require.InDelta(t, 0.25, loss(func(i int) bool { return i%4 == 0 }), 0.01)
+	require.Equal(t, []any{0.5, 1}, loss(func(i int) bool { return i >= 50 && i < 70 }))
+	require.Equal(t, []any{0.25, 10}, loss(func(i int) bool { return i%4 == 0 }))
 }

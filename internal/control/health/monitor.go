@@ -142,14 +142,16 @@ func (m *Monitor) measure(now clock.Time) {
 		m.vitals.Sync = max(m.lastSync, now.Sub(m.probed))
 	}
 	var losses []float64
+	var gaps []int
 	var trips []time.Duration
 	for _, p := range m.paths {
 		if p.current(now) {
-			losses, trips = append(losses, p.loss(now)), append(trips, p.roundTrip())
+			loss, runs := p.loss(now)
+			losses, gaps, trips = append(losses, loss), append(gaps, runs), append(trips, p.roundTrip())
 		}
 	}
 	if len(losses) > 0 {
-		m.vitals.Loss, m.vitals.RoundTrip = slices.Min(losses), slices.Min(trips)
+		m.vitals.Loss, m.vitals.Gaps, m.vitals.RoundTrip = slices.Min(losses), slices.Min(gaps), slices.Min(trips)
 	}
 }
 

@@ -13,10 +13,7 @@ const (
 	// A partner's word counts for this long.
 	currentFor = 2 * time.Second
 
-	// Loss counts only if it comes in so many separate runs. One run is an outage, and is over once anything is heard.
-	leastRuns = 3
-
-	// A round trip is the median of this many.
+	// A round trip is the lower quartile of this many, so that a burst of copying does not count.
 	timedPings = 12
 )
 
@@ -48,19 +45,17 @@ func (p *path) answered(now clock.Time, pong Pong) {
 
 func (p *path) current(now clock.Time) bool { return p.heard != 0 && now.Sub(p.heard) < currentFor }
 
-func (p *path) loss(now clock.Time) float64 {
-	var lost, runs int
+// loss returns the share of pings that were lost, and in how many separate runs. An outage is one run however long it was.
+func (p *path) loss(now clock.Time) (share float64, gaps int) {
+	var lost int
 	for i, ping := range p.pings {
 		if !ping.answered && now.Sub(ping.sent) >= lostAfter {
 			if lost++; i == 0 || p.pings[i-1].answered {
-				runs++
+				gaps++
 			}
 		}
 	}
-	if runs < leastRuns {
-		return 0
-	}
-	return float64(lost) / float64(len(p.pings))
+	return float64(lost) / float64(len(p.pings)), gaps
 }
 
 func (p *path) roundTrip() time.Duration {
@@ -73,5 +68,5 @@ func (p *path) roundTrip() time.Duration {
 	if len(trips) < timedPings {
 		return 0
 	}
-	return quantile(trips[len(trips)-timedPings:], 0.5)
+	return quantile(trips[len(trips)-timedPings:], 0.25)
 }

@@ -83,12 +83,7 @@ func (c SetAilment) apply(t *txn) error {
 		t.note(Event{Action: "node.ailing", Subject: string(node), Detail: string(c.Cause) + ": " + c.Reading})
 	}
 	t.relieve(node)
-	t.touch(node, func(d *Desktop) {
-		// A move that is under way goes on at another keeper. Any other standby waits until it is next used.
-		if d.Presence == Away && d.Attempt == nil && d.Host.Node == node && t.Ailing(node) && d.WorthAt(t.now) == Coming {
-			_, _ = t.rekeep(d, "", d.memory(), t.storing(d.Spec, 0)) // it stays if it can go nowhere
-		}
-	})
+	t.touch(node, func(*Desktop) {}) // for their heirs, their spares, and what their writers wait for
 	return nil
 }
 

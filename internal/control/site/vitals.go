@@ -80,9 +80,11 @@ func (v *vitals) report(ailment ledger.Ailment) {
 		v.Propose(ledger.SetAilment{Ailment: ailment}, func(error) { v.proposing = false })
 	}
 	// Every lease and every entry waits for the leader's port and processor. None waits for its disk.
-	if v.ledger.Ailing(self) && !ailment.OfDisk() {
+	// It stays while it is timing a silent node, so as not to put off that node's failover.
+	if ailment.Cause != "" && !ailment.Shared && !ailment.OfDisk() {
 		nodes := v.cfg.Roster.Nodes(v.site())
-		if i := slices.IndexFunc(nodes, v.orderRunner.mayLead); i >= 0 {
+		timing := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n != self && v.ledger.Nodes[n].Health == ledger.Down })
+		if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n != self && v.orderRunner.mayLead(n) }); i >= 0 && !timing {
 			v.member.HandOver(nodes[i])
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // A slow disk excuses nothing, so in these scripts the world itself fails any stop or wait of over 500 ms.
@@ -115,6 +116,14 @@ func TestOnePeersOpenPassesNoOwnership(t *testing.T) {
 	})
 }
 
+// loseDatagrams loses three in ten of the node's, but for heartbeats, so that the site never takes it for silent.
+func (n *node) loseDatagrams() *fault {
+	return n.w.begin("a port loses datagrams", n.w.net.listen(func(p packet) bool {
+		_, heartbeat := p.msg.(site.Heartbeat)
+		return p.from.Node == n.name && laneOf(p.msg) == datagram && !heartbeat && n.w.chance(0.3)
+	}))
+}
+
 func (s stage) ailment(name cluster.Node) ledger.Ailment {
 	return s.node("a/3").daemon.agent.State().Nodes[name].Ailment
 }
@@ -122,11 +131,7 @@ func (s stage) ailment(name cluster.Node) ledger.Ailment {
 func TestAnAilingNodeIsGivenNothingNewUntilItRecovers(t *testing.T) {
 	for cause, begin := range map[ledger.Cause]func(*node) *fault{
 		ledger.SlowDisk: func(n *node) *fault { return n.slowDisk(300 * time.Millisecond) },
-		ledger.Lossy: func(n *node) *fault {
-			return n.w.begin("a port loses datagrams", n.w.net.listen(func(p packet) bool {
-				return p.from.Node == n.name && laneOf(p.msg) == datagram && reflect.TypeOf(p.msg).Name() != "Heartbeat" && n.w.chance(0.3)
-			}))
-		},
+		ledger.Lossy:    (*node).loseDatagrams,
 	} {
 		t.Run(string(cause), func(t *testing.T) {
 			playOn(t, config{sites: []int{4, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
@@ -147,6 +152,15 @@ func TestAnAilingNodeIsGivenNothingNewUntilItRecovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALeaderWithALossyPortHandsOver(t *testing.T) {
+	play(t, func(s stage) {
+		leader := s.leader("a")
+		leader.loseDatagrams()
+		s.until("another node leads", noticedWithin, func() bool { return s.leader("a") != leader })
+		s.keepsWriting(soon)
+	})
 }
 
 func TestADiskThatStaysSlowIsDrainedAndItsCopiesGoElsewhere(t *testing.T) {

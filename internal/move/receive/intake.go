@@ -67,7 +67,11 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if err := in.allowed(false); err != nil {
 		return nil, err
 	}
-	keeper, err := in.place(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop(nil)
+	keeper, err := in.place(ctx, func() { watching.Go(func() { stop(in.watch(ctx)) }) })
 	if err != nil || keeper != in.Self {
 		return protocol.Redirect{Node: keeper}, err
 	}
@@ -90,8 +94,8 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	return protocol.Farewell{}, in.follow(ctx)
 }
 
-// place has the site choose the desktop's keeper, and if that is this node, waits for its replica.
-func (in *intake) place(ctx context.Context) (cluster.Node, error) {
+// place has the site choose the desktop's keeper, and if that is this node, calls placed and waits for its replica.
+func (in *intake) place(ctx context.Context, placed func()) (cluster.Node, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, placeWithin, errors.New("its site's ledger or disk is not ready"))
 	defer cancel()
 	if !in.local {
@@ -103,6 +107,7 @@ func (in *intake) place(ctx context.Context) (cluster.Node, error) {
 			return record.Host.Node, nil
 		}
 	}
+	placed()
 	for {
 		in.Site.Do(func() {
 			if in.overlay = in.Site.Agent.Replica(in.name); !in.local {
@@ -125,7 +130,7 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		var live bool
 		in.Site.Do(func() {
 			state := in.Site.Agent.State()
-			live = state.Live(record.Host) && state.Receives(record.Host.Node) == nil && !state.Orphaned(record)
+			live = state.Live(record.Host) && !state.Ailing(record.Host.Node) && state.Receives(record.Host.Node) == nil && !state.Orphaned(record)
 		})
 		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
 			return record, nil
@@ -205,15 +210,11 @@ func (in *intake) follow(ctx context.Context) error {
 			}
 		}
 	})
-	orders := time.NewTicker(ordersEvery)
-	defer orders.Stop()
 	for {
 		var err error
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-orders.C:
-			err = in.allowed(true)
+			err = context.Cause(ctx)
 		case st := <-in.express:
 			err = in.takeExpress(ctx, st)
 		case <-in.loader.Ready():
@@ -270,8 +271,18 @@ func (in *intake) close() {
 	}
 }
 
+// watch returns once the session is no longer allowed. It runs beside the session, which may be waiting for a slow disk.
+func (in *intake) watch(ctx context.Context) (err error) {
+	for err == nil {
+		if err = clock.Sleep(ctx, ordersEvery); err == nil {
+			err = in.allowed(true)
+		}
+	}
+	return err
+}
+
 // allowed is the receiver's side of hold. It also ends a session that was placed here before
-// a drain began or another node became the keeper, so that it is placed anew or refused.
+// a drain began, this node began to ail or another became the keeper, so that it is placed anew or refused.
 func (in *intake) allowed(placed bool) (err error) {
 	in.Site.Do(func() {
 		state := in.Site.Agent.State()
@@ -283,11 +294,18 @@ func (in *intake) allowed(placed bool) (err error) {
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
 		} else if placed && !d.KeptBy(in.Site.Agent.Self()) {
 			err = errors.New("it no longer keeps the standby")
+		} else if placed && state.Ailing(in.Self) && in.betterKeeper(state) {
+			err = errors.New("it is ailing, and another node can keep the standby")
 		} else if placed {
 			err = state.Receives(in.Self)
 		}
 	})
 	return err
+}
+
+func (in *intake) betterKeeper(state *ledger.State) bool {
+	chosen, err := state.Rehearse(in.hello.Keep(), time.Now())
+	return err == nil && chosen != in.Self
 }
 
 // ordersEvery is how often a session looks for a pause or a drain that has begun at its receiver.
