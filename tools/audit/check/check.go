@@ -27,11 +27,12 @@ type Verdict struct {
 	Lengths    map[string][]time.Duration // of stops and waits, by what explains them
 }
 
-// A trial is the judging of one desktop. Its History has only that desktop's records, and all faults.
+// A trial is the judging of one desktop. Its History has only that desktop's records, and the faults that may excuse something.
 type trial struct {
 	history.History
 	history.Desktop
 	*Verdict
+	everyFault    []history.Fault
 	failoverAfter time.Duration
 	requests      []*request // in the order in which they were taken
 }
@@ -48,8 +49,8 @@ func Judge(h *history.History) *Verdict {
 		end = h.Stages[i].At
 	}
 	for _, d := range h.Desktops {
-		t := trial{Desktop: d, Verdict: v, failoverAfter: h.Settings[0].FailoverAfter, History: history.History{
-			Faults:    h.Faults,
+		t := trial{Desktop: d, everyFault: h.Faults, Verdict: v, failoverAfter: h.Settings[0].FailoverAfter, History: history.History{
+			Faults:    filter(h.Faults, func(f history.Fault) bool { return !f.Kind.ExcusesNothing() }),
 			Commands:  filter(h.Commands, func(r history.Command) bool { return r.Desktop == d.Name }),
 			Sightings: filter(h.Sightings, func(r history.Sighting) bool { return r.Desktop == d.Name }),
 			Orders:    filter(h.Orders, func(r history.Order) bool { return r.Desktop == d.Name }),

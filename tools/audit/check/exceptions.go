@@ -16,8 +16,10 @@ func (t *trial) faultsIn(span history.Span) []history.Fault {
 
 func (t *trial) describe(span history.Span) string {
 	var text strings.Builder
-	for _, f := range t.faultsIn(span) {
-		fmt.Fprint(&text, "; ", f)
+	for _, f := range t.everyFault {
+		if f.Felt().Widen(grain).Meets(span) {
+			fmt.Fprint(&text, "; ", f)
+		}
 	}
 	return text.String()
 }
@@ -113,9 +115,17 @@ func (t *trial) shownInDoubt(state, site string, span history.Span) bool {
 	})
 }
 
-// outOfDisk reports whether a refusal blames the disk of a node, and the audit had filled that.
-func (t *trial) outOfDisk(reason string, span history.Span) bool {
-	return slices.ContainsFunc(t.faultsIn(span), func(f history.Fault) bool {
-		return f.Kind == history.DiskFull && strings.Contains(reason, f.Target+" has ") && strings.Contains(reason, "of disk free")
+// mayRefuse reports whether a refusal blames the disk of a node that the audit had filled, or a drain that it had caused.
+func (t *trial) mayRefuse(reason string, span history.Span) bool {
+	return slices.ContainsFunc(t.drainsIn(span), func(f history.Fault) bool {
+		full := f.Kind == history.DiskFull && strings.Contains(reason, f.Target+" has ") && strings.Contains(reason, "of disk free")
+		return full || strings.Contains(reason, f.Target) && strings.Contains(reason, "drain")
+	})
+}
+
+// drainsIn returns the faults of a span for which a node may be drained.
+func (t *trial) drainsIn(span history.Span) []history.Fault {
+	return filter(t.everyFault, func(f history.Fault) bool {
+		return (f.Kind == history.Drain || f.Kind == history.DiskFull || f.Kind == history.SlowDisk) && f.Felt().Widen(grain).Meets(span)
 	})
 }

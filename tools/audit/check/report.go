@@ -34,7 +34,11 @@ func Report(out io.Writer, h *history.History, v *Verdict) {
 func printCounts(w io.Writer, h *history.History, v *Verdict) {
 	counts := maps.Clone(v.Counts)
 	for _, f := range h.Faults {
-		if f.Kind != history.Snapshot {
+		switch f.Kind {
+		case history.Snapshot:
+		case history.Drain, history.PauseMoves, history.Upgrade:
+			counts["upkeep, "+string(f.Kind)]++
+		default:
 			counts["faults"]++
 			counts["faults, "+string(f.Kind)]++
 		}

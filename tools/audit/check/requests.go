@@ -56,7 +56,7 @@ func (t *trial) commands() {
 			}
 			t.hear(r, *c.Move, c.To)
 			r.watched = r.watched || c.Verb == history.Watch
-		case !c.Granted() && !t.outOfDisk(c.Err, c.Span):
+		case !c.Granted() && !t.mayRefuse(c.Err, c.Span):
 			t.violate(history.Requests, c.From, "%s %s %s through %s was refused: %s%s", c.Verb, c.ID, c.Place, c.Via, c.Err, t.describe(c.Span))
 		}
 	}
@@ -88,18 +88,16 @@ func (t *trial) shown(c history.Command) {
 	}
 }
 
-// adoptDrain takes a move that a site has made by itself, to empty a node whose disk is full or slow. The site may also cancel it.
+// adoptDrain takes a move that a site has made to empty a node. The site may also cancel it.
 func (t *trial) adoptDrain(m history.Move) {
 	at, drain := history.At(m.Requested), &request{Move: history.Move{ID: m.ID, Requested: m.Requested}, cancelSent: true}
 	if !drain.drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
 		return
 	}
-	if !slices.ContainsFunc(t.faultsIn(history.Span{From: at, To: at}), func(f history.Fault) bool {
-		return (f.Kind == history.DiskFull || f.Kind == history.SlowDisk) && f.Touches(m.From)
-	}) {
+	if !slices.ContainsFunc(t.drainsIn(history.Span{From: at, To: at}), func(f history.Fault) bool { return f.Touches(m.From) }) {
 		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
 	}
-	t.Counts["moves that a site made unasked"]++
+	t.Counts["moves, of those, that drains made"]++
 	later := len(t.requests)
 	for later > 0 && t.requests[later-1].Requested.After(m.Requested) {
 		later--
@@ -145,7 +143,7 @@ func (t *trial) outcomes() {
 			t.arrival(r)
 		case history.Cancelled, history.Superseded, history.Skipped:
 		default:
-			if r.State != history.Refused || !t.outOfDisk(r.Reason, r.span()) {
+			if r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) {
 				t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
 			}
 		}

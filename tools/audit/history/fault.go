@@ -38,6 +38,16 @@ const (
 	SlowLink      Kind = "slow-link"
 )
 
+// The kinds that must cost users nothing. The last two are an operator's work.
+const (
+	RottenLayer Kind = "rotten-layer" // a node's copy of the image has wrong bytes in many blocks
+	Drain       Kind = "drain"        // of a node
+	PauseMoves  Kind = "pause-moves"  // at a site
+)
+
+// ExcusesNothing reports whether the kind is one of those.
+func (k Kind) ExcusesNothing() bool { return k == RottenLayer || k == Drain || k == PauseMoves }
+
 // Fatal reports whether the fault ends the processes of the desktops that it strikes.
 func (k Kind) Fatal() bool {
 	return k == Kill || k == PowerLoss || k == SitePowerLoss || k == KillDesktops || k.LosesDisk()
@@ -53,7 +63,7 @@ func (k Kind) Sickens() bool { return k == Starve || k == SlowDisk || k == Lossy
 func (k Kind) OnUplink() bool { return k == IsolateSite || k == Cut || k == CutOneWay || k == SlowLink }
 
 // OnSite reports whether the fault's target is a site.
-func (k Kind) OnSite() bool { return k == SitePowerLoss || k.OnUplink() }
+func (k Kind) OnSite() bool { return k == SitePowerLoss || k == PauseMoves || k.OnUplink() }
 
 // A Fault is one injected fault.
 type Fault struct {

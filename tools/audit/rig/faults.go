@@ -18,6 +18,7 @@ var Kinds = []history.Kind{
 	history.Kill, history.PowerLoss, history.Wipe, history.Rollback, history.Pause, history.KillDaemon, history.StopDaemon,
 	history.PauseDaemon, history.KillDesktops, history.DiskFull, history.IsolateNode, history.Starve, history.SlowDisk, history.LossyPort,
 	history.SitePowerLoss, history.IsolateSite, history.Cut, history.CutOneWay, history.SlowLink,
+	history.RottenLayer, history.Drain, history.PauseMoves,
 }
 
 const (
@@ -26,7 +27,7 @@ const (
 )
 
 // begin starts a fault.
-func (c *Cluster) begin(f history.Fault) (testbed.Undo, error) {
+func (c *Cluster) begin(ctx context.Context, f history.Fault) (testbed.Undo, error) {
 	node, site, other := cluster.Node(f.Target), cluster.Site(f.Target), cluster.Site(f.Other)
 	switch f.Kind {
 	case history.Pause:
@@ -46,6 +47,12 @@ func (c *Cluster) begin(f history.Fault) (testbed.Undo, error) {
 		return flicker(node, c.bed.PauseDaemon, 150*time.Millisecond, 50*time.Millisecond), nil
 	case history.LossyPort:
 		return flicker(node, c.links.IsolateNode, 6*time.Millisecond, 14*time.Millisecond), nil
+	case history.RottenLayer:
+		return nothing, c.Watcher.RotLayers(f.Target)
+	case history.Drain:
+		return c.order(ctx, []string{"node", "drain", f.Target, "--detach"}, "node", "undrain", f.Target), nil
+	case history.PauseMoves:
+		return c.order(ctx, []string{"moves", "pause", "--site", f.Target}, "moves", "resume", "--site", f.Target), nil
 	case history.SlowDisk:
 		return c.bed.SlowDisk(node, slowSync)
 	case history.SitePowerLoss:
@@ -69,6 +76,12 @@ func (c *Cluster) begin(f history.Fault) (testbed.Undo, error) {
 type nodeFault func(cluster.Node) (testbed.Undo, error)
 
 func nothing() error { return nil }
+
+// order gives an operator's order, which another fault may keep from being answered, and returns what takes it back.
+func (c *Cluster) order(ctx context.Context, give []string, takeBack ...string) testbed.Undo {
+	c.Ask(ctx, give...)
+	return func() error { return c.Ask(ctx, takeBack...).Failure() }
+}
 
 // flicker keeps beginning and ending a fault, until it is undone.
 func flicker(node cluster.Node, begin nodeFault, on, off time.Duration) testbed.Undo {

@@ -67,7 +67,7 @@ func (in *Injector) deal() (kind history.Kind) {
 // snapshot copies the disk of one more node, or of one again. So a rollback may go back by seconds, or by most of the run.
 func (in *Injector) snapshot(ctx context.Context) error {
 	f := history.Fault{Span: history.Since(history.Now()), Kind: history.Snapshot, Target: Pick(in.Draw, in.Nodes(""))}
-	if _, err := in.begin(f); err != nil {
+	if _, err := in.begin(ctx, f); err != nil {
 		return err
 	}
 	f.To, in.snapshotted = history.Now(), append(in.snapshotted, f.Target)
@@ -110,7 +110,7 @@ func (in *Injector) plan(kind history.Kind, desktop string, second bool) blow {
 	if kind == history.Cut || kind == history.CutOneWay {
 		b.Other = Pick(in.Draw, slices.DeleteFunc(in.Sites(), func(site string) bool { return site == b.Target }))
 	}
-	if kind == history.KillDesktops {
+	if kind == history.KillDesktops || kind == history.RottenLayer {
 		b.length = 0
 	} else if in.Draw.IntN(8) == 0 {
 		b.length = FailoverAfter + 5*time.Second // outlasts the time by which a dead host's desktops must have booted
@@ -139,7 +139,7 @@ func (in *Injector) play(ctx context.Context, blows ...blow) error {
 		group.Go(func() error {
 			Rest(ctx, b.after)
 			b.From = history.Now()
-			undo, err := in.begin(b.Fault)
+			undo, err := in.begin(ctx, b.Fault)
 			if err == nil {
 				Rest(ctx, b.length)
 				err = undo()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -143,4 +144,35 @@ func (w *Watcher) TakeStock(ctx context.Context, dir string) (err error) {
 			os.WriteFile(name+".goroutines", goroutines, 0o600), os.WriteFile(name+".heap", heap, 0o600))
 	}
 	return err
+}
+
+// RotLayers flips a bit in every 256 KiB of a node's layers. It does nothing while the node has no daemon.
+func (w *Watcher) RotLayers(node string) (err error) {
+	for _, d := range w.findDaemons() {
+		if d.node != node {
+			continue
+		}
+		layers, _ := filepath.Glob(filepath.Join(d.dataDir, "layers", "*.layer"))
+		for _, layer := range layers {
+			err = errors.Join(err, rot(layer))
+		}
+	}
+	return err
+}
+
+func rot(path string) error {
+	const stride = 256 << 10
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for at, b := rand.Int64N(stride), []byte{0}; ; at += stride {
+		if _, err := f.ReadAt(b, at); errors.Is(err, io.EOF) {
+			return nil
+		}
+		if _, err := f.WriteAt([]byte{b[0] ^ 1}, at); err != nil {
+			return err
+		}
+	}
 }
