@@ -12,7 +12,7 @@ trap 'rm -rf --one-file-system "$work"' EXIT
 root=$work/root disk=$work/disk
 
 packages=(linux-image-cloud-amd64 systemd-sysv udev dbus ifupdown isc-dhcp-client iproute2 procps e2fsprogs fdisk
-  cloud-init cloud-guest-utils openssh-server sudo ca-certificates curl "${@:2}")
+  cloud-init cloud-guest-utils libnss-myhostname openssh-server sudo ca-certificates curl "${@:2}")
 mmdebstrap --variant=apt --include="${packages[*]}" "$suite" "$root" "$mirror"
 
 # Each desktop makes these for itself.

@@ -2,19 +2,17 @@ package doctor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
 func kernel(_ context.Context, node config.Node) []Finding {
-	err := track()
+	err := memory.CanTrack()
 	if err == nil {
 		return []Finding{fine("kernel", "it tracks a desktop's writes")}
 	}
@@ -23,23 +21,6 @@ func kernel(_ context.Context, node config.Node) []Finding {
 		f.Level, f.Detail = Fail, fmt.Sprintf("no desktop can start with tracker = \"kernel\": %v", err)
 	}
 	return []Finding{f}
-}
-
-func track() error {
-	region, err := memory.Create(page.Size)
-	if err != nil {
-		return err
-	}
-	defer region.Close()
-	mapping, err := region.Map()
-	if err != nil {
-		return err
-	}
-	view, err := mapping.Protect()
-	if err == nil {
-		err = view.Pagemap.Close()
-	}
-	return errors.Join(err, mapping.Close())
 }
 
 func sockets(context.Context, config.Node) []Finding {

@@ -45,6 +45,11 @@ func Check(c guest.Config, tracker string) error {
 	if !slices.Contains([]string{"", TrackAuto, TrackKernel, TrackCompare}, tracker) {
 		return fmt.Errorf("tracker %q is none of %q, %q and %q", tracker, TrackAuto, TrackKernel, TrackCompare)
 	}
+	if tracker == TrackKernel {
+		if err := memory.CanTrack(); err != nil {
+			return fmt.Errorf("tracker is %q, and the kernel cannot track writes: %w", TrackKernel, err)
+		}
+	}
 	if len(c.Args) > maxArgs {
 		return fmt.Errorf("the guest's settings take %d bytes, and may take %d", len(c.Args), maxArgs)
 	}

@@ -6,8 +6,10 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
@@ -20,8 +22,13 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
 
-// routerBuffer is ample for a path that has no delay.
-const routerBuffer = 128 << 10
+const (
+	// routerBuffer is ample for a path that has no delay.
+	routerBuffer = 128 << 10
+
+	// keepAlive is the silence after which the guest is asked whether it still has a connection. One that has restarted itself has none.
+	keepAlive = time.Minute
+)
 
 // A router answers as every address outside the guest, and has the daemon continue each connection. It opens no socket to the outside itself.
 type router struct {
@@ -96,6 +103,8 @@ func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 		stream.Close()
 		return
 	}
+	endpoint.SocketOptions().SetKeepAlive(true)
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepAlive))) // which every TCP endpoint takes
 	conn := guestnet.NewConn(&events, endpoint)
 	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset}.Run()
 }
