@@ -57,7 +57,7 @@ type sign struct {
 var signs = [...]sign{
 	timeSign(ledger.Starved, lateTimer, "its timers are %v late", func(v Vitals) time.Duration { return v.Late }),
 	timeSign(ledger.SlowDisk, slowSync, "a sync takes %v or more", func(v Vitals) time.Duration { return v.Sync }),
-	{ledger.Lossy, func(v Vitals) float64 { return float64(v.Gaps) / mostGaps }, func(v Vitals) string { return fmt.Sprintf("%.0f%% of its pings are lost", 100*v.Loss) }},
+	{ledger.Lossy, func(v Vitals) float64 { return float64(v.Gaps) / mostGaps }, func(v Vitals) string { return fmt.Sprintf("%.0f%% or more of its pings are lost", 100*v.Loss) }},
 	timeSign(ledger.Delayed, longRoundTrip, "a round trip in its site takes %v", func(v Vitals) time.Duration { return v.RoundTrip }),
 	{ledger.FullDisk, fullness, func(Vitals) string { return "its desktops' writes are held back" }},
 }

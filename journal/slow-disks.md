@@ -1,0 +1,58 @@
+# One slow disk
+
+## The problem
+
+A write waited for its host's sync and one peer's, and a cutover for all three disks at the destination. With the lab's new `slow-disk` fault, sick-disks.toml had 101 violations on seed 1:
+waits of 5 s for a write, with two healthy replicas at hand. Two moves were refused after twenty pauses. A node that is dead did less harm.
+
+## Any two replicas, or moving off the node
+
+Moving desktops off a slow node needs no change of rules, but it cannot meet the goal. The first write is already 5 s late before anything is known, a node's 100 desktops take minutes to move,
+and each pause must drain its writes to that same disk. So any two replicas acknowledge. That does not help reads, and the host falls behind without limit, so a disk that stays slow is drained too. Neither was enough alone.
+
+## What the host must still hold
+
+Quorums were the easy part: any two of three meet any other two, so a failover finds the write. The hard part is the host's daemon. It may restart without a failover, and the next one makes the peers match its own disk. That would erase a write that only they had.
+
+| Option | Against |
+|---|---|
+| Wait for the host's `write`, and not its sync | The page cache does outlive a daemon. But a `write` blocks behind the journal on a slow disk, a new segment needs three syncs, and after a failed sync the kernel may drop the page |
+| The next daemon fetches from its peers | A second way to recover, in the other direction, which needs both peers. A daemon's restart would come to depend on them |
+| A daemon that restarts while behind gives its desktops up | A reboot, during the upgrade or restart that an operator tries first on a sick node |
+| Keep the write in a file in `run_dir` | Chosen. That folder dies with the machine, as the desktop's memory does, so it lasts exactly as long as it is needed. No message changed |
+
+Only a write that has waited 20 ms is spilled, so a healthy node does no more work than before. Spills wait for protocol version 2, since a node may go back to a release that would ignore them.
+
+Readers see such writes through the store, where they are staged. At first each read method looked them up for itself. A method that was added the same day, for trims, did not, and a test on real nodes found a block that a trim had missed.
+Now there is one tree that all readers use.
+
+## The cutover
+
+A disk can turn slow between READY and OPEN, when the source can no longer take the desktop back. The host's own OPEN then made the freeze as long as the sync. Ownership now passes on any two OPENs.
+The model found what I had missed: a host that runs on its peers' OPEN could still answer NO from its disk. With two disks lost, two copies then ran, which the old rules never allowed. A host that has resumed now reports OPEN.
+I also expected that a peer must not log OPEN unless it had sealed. Removing that rule gave no counterexample, since READY already means two copies, so the model does without it.
+
+READY waited for both peers. It now gives the second 30 ms. Leaving ailing nodes out of the attempt instead would have cost an attempt for each desktop until the node was noticed.
+The searches grew from 9.3 to 16.5 million states at most.
+
+The ledger needed nothing. Its leader's own acknowledgement already waits for its disk apart from the rest, so two followers commit without it.
+
+## Noticing
+
+The leader could judge every node from its heartbeats. But when the leader's own port is bad, all others look bad to it. Each node pings up to three partners and takes its best path, which only its own port can spoil.
+Comparing with partners is also what tells a sick node from a busy site, with no threshold to tune for the hardware.
+
+The disk is probed, and not judged by the syncs that it happens to do: those differ in size from node to node, and an idle node has none. A disk that allows ten operations a second answers one probe quickly, so a suspect gets four in a row.
+
+What went wrong on the way:
+
+- Loss as a share of pings called every healed partition a lossy port. It is now counted in separate runs.
+- The median round trip called two busy 2-core machines' ports slow while twenty desktops arrived. It is now the lower quartile.
+- A leader with a lossy port kept handing over to a node that had just died. Raft drops proposals during a handover, so the death was never recorded. 12,000 seeds found it four times. Drains had the same fault.
+- I first had the ledger choose a new keeper for each pending move when a node began to ail. But a copy ahead that turns into a move is not marked as one there, and such moves took up to 16 s. Now the receiver ends any session once another node would be chosen.
+- A standby's memory is a cache, but its syncs held up the sender and the receiver alike. They are skipped while the disk is slow.
+- The lab let a held sync run its 5 s after the fault had ended. The next fault then made two slow disks, and one freeze lasted 2 s. That is what two slow disks do cost, and `docs/guarantees.md` says so.
+
+## The fault in the lab
+
+A hook in the daemon would have missed any sync that went round it, and two did: making a folder, and publishing a layer. A seccomp filter holds the system calls themselves, needs no root, and leaves the product alone.
