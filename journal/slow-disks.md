@@ -46,10 +46,10 @@ The disk is probed, and not judged by the syncs that it happens to do: those dif
 
 What went wrong on the way:
 
-- Loss as a share of pings called every healed partition a lossy port. It is now counted in separate runs.
+- Loss as a share of pings would call every healed partition a lossy port, so it is counted in separate runs. My first version also read fewer than three runs as none, and a node then stood out by chance when all lost packets.
 - The median round trip called two busy 2-core machines' ports slow while twenty desktops arrived. It is now the lower quartile.
-- A leader with a lossy port kept handing over to a node that had just died. Raft drops proposals during a handover, so the death was never recorded. 12,000 seeds found it four times. Drains had the same fault.
-- I first had the ledger choose a new keeper for each pending move when a node began to ail. But a copy ahead that turns into a move is not marked as one there, and such moves took up to 16 s. Now the receiver ends any session once another node would be chosen.
+- A leader with a lossy port kept handing over to a node that had just died. Raft drops proposals during a handover, so the death was never recorded. A run of 12,000 seeds found it. Drains had the same fault.
+- I first had the ledger choose a new keeper for each pending move when a node began to ail. But a copy ahead that turns into a move is not marked as one there, and one such move took 14 s and six pauses. Now the receiver ends any session once another node would be chosen.
 - A standby's memory is a cache, but its syncs held up the sender and the receiver alike. They are skipped while the disk is slow.
 - The lab let a held sync run its 5 s after the fault had ended. The next fault then made two slow disks, and one freeze lasted 2 s. That is what two slow disks do cost, and `docs/guarantees.md` says so.
 
