@@ -290,13 +290,15 @@ func (in *intake) allowed(placed bool) (err error) {
 		if in.local || d.Attempt != nil || d.Presence == ledger.Resident {
 			return
 		}
-		if paused := state.Pause.Err(state.Site); paused != nil {
+		switch paused := state.Pause.Err(state.Site); {
+		case paused != nil:
 			err = protocol.Refusal{Reason: paused.Error(), Held: true}
-		} else if placed && !d.KeptBy(in.Site.Agent.Self()) {
+		case !placed:
+		case !d.KeptBy(in.Site.Agent.Self()):
 			err = errors.New("it no longer keeps the standby")
-		} else if placed && state.Ailing(in.Self) && in.betterKeeper(state) {
+		case state.Ailing(in.Self) && in.betterKeeper(state):
 			err = errors.New("it is ailing, and another node can keep the standby")
-		} else if placed {
+		default:
 			err = state.Receives(in.Self)
 		}
 	})
