@@ -13,6 +13,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
+// A node whose share for bulk work is below busyBelow sends batches of at most busyBatch pages. A thread that is
+// starved while it copies megabytes holds up Go's collector, and with that the whole daemon.
+const busyBelow, busyBatch = 2, 256
+
+// mostUnpaced is the most pages of a short round that does not give way to desktops. Such a round is near a move's pause,
+// and must keep up with its desktop. On a fast link a much larger one is short too.
+const mostUnpaced = 4096
+
 // A plan is one round's work.
 type plan struct {
 	made    time.Time
@@ -36,6 +44,7 @@ func (p *plan) bytes() (bytes int64) {
 func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 	p := &t.plan
 	round.Long, round.Memory = p.sends != nil, t.sender.source.Record.Spec.MemoryBytes
+	paced := round.Long || !round.Short || p.todo.Len() > mostUnpaced
 	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead)
 	for v := range protocol.Volumes {
 		for len(p.todo[v]) > 0 {
@@ -52,9 +61,12 @@ func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 			}
 			round.Capacity = t.capacity()
 			n := min(len(p.todo[v]), round.Batch(p.perPage[v]))
+			if paced && pace.Share() < busyBelow {
+				n = min(n, busyBatch)
+			}
 			numbers := p.todo[v][:n:n]
 			p.todo[v] = p.todo[v][n:]
-			if err := t.sendBatch(v, numbers, &round); err != nil {
+			if err := t.sendBatch(v, numbers, &round, paced); err != nil {
 				t.session.Fail(err) // the mirror may be ahead of the stream
 				return err
 			}
@@ -63,9 +75,8 @@ func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 	return t.session.Flush(ctx)
 }
 
-func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *policy.Round) error {
+func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *policy.Round, paced bool) error {
 	s, p := t.sender, &t.plan
-	paced := round.Long // a short round is a move's, near its end
 	if paced {
 		defer pace.Begin().End()
 	}
