@@ -51,6 +51,12 @@ type Status struct {
 // Soon reports whether a move's turn has come or is near, so that it should open its session.
 func (s Status) Soon() bool { return s.Rate > 0 || s.Known && s.Place < soonPlace }
 
+// Opens is Soon for a node that has so many sessions open, and whose bulk work has the given share. Places change all the time
+// in a long queue, and a session costs its two nodes much the same whether or not it may send.
+func (s Status) Opens(open int64, share float64) bool {
+	return s.Rate > 0 || s.Soon() && open <= cmp.Or(SessionsAt(share), mostSessions)
+}
+
 // InsideSite is the standing of a flow between two nodes of a site, which needs no grant.
 var InsideSite = Status{Known: true, Rate: LANRate, Capacity: LANRate, Ceiling: LANRate}
 

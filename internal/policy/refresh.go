@@ -81,7 +81,7 @@ func (r *Refresh) NextLook(bidding bool) time.Time {
 	return r.now.Add(gap)
 }
 
-// NextLookOfMove returns when a move that waits for the link should be sized again.
-func (r *Refresh) NextLookOfMove(last time.Time) time.Time {
-	return last.Add(queuedLooks * min(max(OnLink(r.Memory, scanRate), ShortestLook), longestLook))
+// NextLookOfMove returns when a move that waits for the link should be sized again, given the wait that it was last told to expect.
+func (r *Refresh) NextLookOfMove(last time.Time, wait time.Duration) time.Time {
+	return last.Add(max(queuedLooks*min(max(OnLink(r.Memory, scanRate), ShortestLook), longestLook), wait/2))
 }

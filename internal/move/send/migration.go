@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -67,9 +68,9 @@ func (m *migration) connect(ctx, turn context.Context) (release func(), err erro
 	case s.mover.early <- struct{}{}:
 		release = func() { <-s.mover.early }
 	default:
-		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made), errReplan)
+		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made, t.flow.Status().Wait), errReplan)
 		defer cancel()
-		if err := t.queue(turn, policy.Status.Soon); err != nil {
+		if err := t.queue(turn, func(status policy.Status) bool { return status.Opens(s.mover.sessions.Load(), pace.Share()) }); err != nil {
 			return release, err
 		}
 	}

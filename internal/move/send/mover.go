@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,7 +26,7 @@ import (
 )
 
 // sizingWork is about what it takes to size a move whose desktop has been scanned before.
-const sizingWork = 4 * time.Millisecond
+const sizingWork = 10 * time.Millisecond
 
 const inquiriesEachSecond, inquiriesAtOnce = 0.5, 4
 
@@ -39,6 +40,8 @@ type Mover struct {
 	encoder *encoder
 	early   chan struct{} // held by the moves that have opened a session before their turn
 	sizing  *pace.Gate    // before a move that has no session looks at its desktop
+
+	sessions atomic.Int64 // open, or being opened
 
 	// inquiries bounds the moves that go ahead of the queue to learn what their receivers hold. Each keeps
 	// its session afterwards. Any others queue as first visits, and try again when they are next sized.

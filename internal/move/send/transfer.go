@@ -70,6 +70,7 @@ func (t *transfer) close() {
 	if t.session != nil {
 		t.detach()
 		t.session.Close()
+		t.sender.mover.sessions.Add(-1)
 	}
 	t.sender.tracker.follow(nil)
 	t.flow.Close()
@@ -109,6 +110,12 @@ func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) er
 // connect opens a session with the copy's keeper, and learns what that holds. It reports whether the mirror was right.
 func (t *transfer) connect(ctx context.Context, load bool) (exact bool, err error) {
 	s := t.sender
+	s.mover.sessions.Add(1)
+	defer func() {
+		if t.session == nil {
+			s.mover.sessions.Add(-1)
+		}
+	}()
 	if err := t.announce(ctx); err != nil {
 		return false, err
 	}

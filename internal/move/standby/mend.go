@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 )
 
 // Service names the streams on which a site's shelves talk.
@@ -24,6 +25,9 @@ const (
 
 	// mostMending bounds a node's exchanges that nobody waits for.
 	mostMending = 2
+
+	// mendingWork is about what a small exchange costs its two nodes, with the handshake and the syncs.
+	mendingWork = 50 * time.Millisecond
 
 	// Changes go to the heir after a second for each pushBytes of memory, and leastPushWait at least. A page that changes
 	// several times meanwhile goes once, and a large copy need not stay open there. That much is lost with the leader.
@@ -96,7 +100,7 @@ func (s *Shelf) Unsafe() (count int) {
 func (s *Shelf) mend(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	places := make(chan struct{}, mostMending)
+	places, starts := make(chan struct{}, mostMending), pace.NewGate(mendingWork)
 	for rest(ctx, s.replans) {
 		for _, sl := range s.all() {
 			places <- struct{}{}
@@ -106,6 +110,7 @@ func (s *Shelf) mend(ctx context.Context) {
 				continue
 			}
 			sl.update(func(st *status) { st.busy = true })
+			starts.Wait(ctx)
 			workers.Go(func() {
 				err := work(ctx, sl)
 				sl.update(func(st *status) {
