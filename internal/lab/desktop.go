@@ -65,17 +65,9 @@ func (d *desktop) announce() {
 
 func (d *desktop) stateMiB() float64 { return d.Profile.MemoryMiB + d.Profile.OverlayMiB }
 
-// slots is the share of the machine that the desktop takes to boot, churn or read back.
+// slots is the share of the machine that the desktop takes to boot, churn, move unshaped or read back.
 func (d *desktop) slots() int64 {
 	return min(max(1+int64(d.stateMiB()/mibPerSlot), leastSlots), mostSlots)
-}
-
-// moveSlots is its share while it moves unshaped. A large one then keeps several cores busy at each end.
-func (d *desktop) moveSlots() int64 {
-	if slots := d.slots(); slots < mostSlots {
-		return slots
-	}
-	return 2 * mostSlots
 }
 
 // patience is how long such a job may take.

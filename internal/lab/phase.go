@@ -100,7 +100,7 @@ func (r *run) playMoves(ctx context.Context, phase *scenario.Phase, start clock.
 		}
 		var slots int64
 		if !phase.Shaped && !phase.Measured {
-			slots = min(r.byID[request.Desktop.ID].moveSlots(), r.room)
+			slots = r.byID[request.Desktop.ID].slots()
 			if r.slots.Acquire(ctx, slots) != nil {
 				return
 			}

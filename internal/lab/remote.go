@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -68,7 +69,7 @@ func (r *remote) start(ctx context.Context, _ context.CancelCauseFunc) (bed, fun
 			return nil, nil, fmt.Errorf("reach site %s: %w", site.Name, err)
 		}
 	}
-	r.makeRoom(mostSlots * len(r.nodes[""])) // the work is theirs, and not this machine's
+	r.slots = semaphore.NewWeighted(int64(mostSlots * len(r.nodes[""]))) // the work is theirs, and not this machine's
 	r.say("importing the base images")
 	group, importing := errgroup.WithContext(ctx)
 	for _, site := range r.plan.Sites {

@@ -43,7 +43,6 @@ type run struct {
 	byID     map[string]*desktop
 
 	slots  *semaphore.Weighted // bounds the work that is no part of a measurement
-	room   int64               // its size
 	turn   atomic.Uint64       // chooses the node for the next call
 	fine   atomic.Int64        // desktops that have their fine heartbeat
 	cues   chan cue
@@ -63,7 +62,7 @@ func newRun(plan *scenario.Plan, traces recordings, options Options, log *slog.L
 		plan: plan, traces: traces, options: options, log: log, now: now, began: now(), wall: time.Now(), byID: map[string]*desktop{},
 		cues: make(chan cue, 1024),
 	}
-	r.makeRoom(max(slotsPerCore*runtime.GOMAXPROCS(0), mostSlots))
+	r.slots = semaphore.NewWeighted(int64(max(slotsPerCore*runtime.GOMAXPROCS(0), mostSlots)))
 	bySite := map[cluster.Site]scenario.Site{}
 	for _, site := range plan.Sites {
 		bySite[site.Name] = site
@@ -73,10 +72,6 @@ func newRun(plan *scenario.Plan, traces recordings, options Options, log *slog.L
 		r.desktops, r.byID[d.ID] = append(r.desktops, d), d
 	}
 	return r
-}
-
-func (r *run) makeRoom(slots int) {
-	r.room, r.slots = int64(slots), semaphore.NewWeighted(int64(slots))
 }
 
 // play sets the world up, runs its phases, and has every desktop read back what it wrote.
