@@ -32,7 +32,8 @@ A disk can turn slow between READY and OPEN, when the source can no longer take 
 The model found what I had missed: a host that runs on its peers' OPEN could still answer NO from its disk. With two disks lost, two copies then ran, which the old rules never allowed. A host that has resumed now reports OPEN.
 I also expected that a peer must not log OPEN unless it had sealed. Removing that rule gave no counterexample, since READY already means two copies, so the model does without it.
 
-READY waited for both peers. It now gives the second 30 ms. Leaving ailing nodes out of the attempt instead would have cost an attempt for each desktop until the node was noticed.
+READY waited for both peers. It now gives the second 110 ms, or none if that is known to be ailing. I began with 30 ms. One seed in 12,000 then left out a healthy peer that had two 50 ms syncs in a row,
+slowed the host's disk, and froze the desktop for 2 s. Leaving ailing nodes out of the attempt instead would have cost an attempt for each desktop until the node was noticed.
 The searches grew from 9.3 to 16.5 million states at most.
 
 The ledger needed nothing. Its leader's own acknowledgement already waits for its disk apart from the rest, so two followers commit without it.

@@ -27,6 +27,9 @@ type DestinationPort interface {
 	// LeaseEnd returns when the held process's lease ends.
 	LeaseEnd() clock.Time
 
+	// Ailing reports whether a peer is known to be slow.
+	Ailing(cluster.Member) bool
+
 	// Run resumes the desktop and closes the attempt as MOVED. The freeze is an estimate.
 	Run(freeze time.Duration)
 }
@@ -54,7 +57,6 @@ type Destination struct {
 	root     page.Hash        // of the disk at the pause
 	unsealed []cluster.Member // the peers that have not confirmed it
 	unopened []cluster.Member // the peers that have not logged OPEN
-	readyBy  clock.Time       // with the peers that have sealed by then, once this host and one have
 	frozeAt  clock.Time       // estimated
 	repeat   repeater
 
@@ -76,7 +78,7 @@ func (d *Destination) Verified(now clock.Time, root page.Hash) bool {
 	if d.phase != receiving {
 		return false
 	}
-	d.phase, d.root, d.readyBy = sealing, root, Never
+	d.phase, d.root = sealing, root
 	d.unsealed, d.unopened = slices.Clone(d.replicas[1:]), slices.Clone(d.replicas[1:])
 	d.repeat.start(now)
 	return true
@@ -164,7 +166,7 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 	return d.repeat.next
 }
 
-// sealed reports whether this host and a peer have synced the disk, and any other peer has too or has had its time.
+// sealed reports whether this host and a peer have synced the disk, and any other peer has too, is ailing, or has had its time.
 func (d *Destination) sealed(now clock.Time) bool {
 	if !d.port.Holds(d.root) {
 		return false
@@ -172,8 +174,6 @@ func (d *Destination) sealed(now clock.Time) bool {
 	if !d.synced {
 		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
 	}
-	if len(d.unsealed) < len(d.replicas)-1 {
-		d.readyBy = min(d.readyBy, now.Add(sealPatience))
-	}
-	return len(d.unsealed) == 0 || now >= d.readyBy
+	awaited := func(m cluster.Member) bool { return now.Sub(d.repeat.first) < sealPatience && !d.port.Ailing(m) }
+	return len(d.unsealed) < len(d.replicas)-1 && !slices.ContainsFunc(d.unsealed, awaited)
 }

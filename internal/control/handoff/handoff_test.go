@@ -33,6 +33,7 @@ func ms(n int) clock.Time { return clock.Time(0).Add(time.Duration(n) * time.Mil
 
 // A port notes what a state machine does.
 type port struct {
+	ailing  cluster.Member
 	done    []string
 	lagging bool
 	lease   clock.Time
@@ -53,14 +54,15 @@ func (p *port) Send(to cluster.Node, msg any) {
 	}
 }
 
-func (p *port) Prepared([]cluster.Member)  { p.note("prepared") }
-func (p *port) Pause()                     { p.note("pause") }
-func (p *port) Released()                  { p.note("released") }
-func (p *port) Stay(string, cluster.Epoch) { p.note("stay") }
-func (p *port) LogOpen()                   { p.note("log") }
-func (p *port) Run(freeze time.Duration)   { p.freeze = freeze; p.note("run") }
-func (p *port) Holds(r page.Hash) bool     { return r == root && !p.lagging }
-func (p *port) LeaseEnd() clock.Time       { return p.lease }
+func (p *port) Prepared([]cluster.Member)    { p.note("prepared") }
+func (p *port) Pause()                       { p.note("pause") }
+func (p *port) Released()                    { p.note("released") }
+func (p *port) Stay(string, cluster.Epoch)   { p.note("stay") }
+func (p *port) LogOpen()                     { p.note("log") }
+func (p *port) Run(freeze time.Duration)     { p.freeze = freeze; p.note("run") }
+func (p *port) Holds(r page.Hash) bool       { return r == root && !p.lagging }
+func (p *port) Ailing(m cluster.Member) bool { return m == p.ailing }
+func (p *port) LeaseEnd() clock.Time         { return p.lease }
 
 // did checks all that has been done since it was last called.
 func (p *port) did(t *testing.T, want ...string) {
@@ -201,6 +203,31 @@ func TestDestinationRunsOnlyAfterAPeerAndThenItselfHaveLoggedOpen(t *testing.T) 
 	d.Logged(ms(102))
 	d.Receive(ms(102), peer1, Poll{id})
 	p.did(t, "run", "vote true")
+}
+
+func TestDestinationRunsOnceOnBothPeersOpen(t *testing.T) {
+	d, p := askingDestination(t)
+	d.Receive(ms(101), peer2, Opened{id})
+	d.Receive(ms(101), peer2, Opened{id})
+	p.did(t, "log")
+	d.Receive(ms(102), peer1, Opened{id})
+	d.Receive(ms(102), peer1, Poll{id})
+	d.Logged(ms(5000))
+	p.did(t, "run", "vote true")
+}
+
+func TestReadyWaitsForASecondPeerOnlyAWhileAndNotForAnAilingOne(t *testing.T) {
+	for ailing, readyAt := range map[cluster.Member]int{{}: 110, peer1: 110, peer2: 0} {
+		p := &port{ailing: ailing, lease: Never}
+		d := NewDestination(p, id, source.Node, replicas)
+		d.Verified(0, root)
+		d.Receive(0, peer1, Sealed{id})
+		for now := 0; now <= readyAt; now += 10 {
+			require.NotContains(t, p.done, "Ready to a/1")
+			d.Tick(ms(now))
+		}
+		require.Contains(t, p.done, "Ready to a/1")
+	}
 }
 
 func TestDestinationThatSaidNoIgnoresOpened(t *testing.T) {

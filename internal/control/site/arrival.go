@@ -209,6 +209,7 @@ func (v *arrival) report(freeze time.Duration) {
 
 func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, msg) }
 func (v *arrival) LeaseEnd() clock.Time          { return v.d.lease }
+func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.ledger.Ailing(m.Node) }
 
 // Holds first syncs, even with nothing to write. A disk that has stalled then holds
 // back READY, which costs an attempt, rather than OPEN, which would cost the promise.
