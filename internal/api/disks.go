@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/host/disk"
 )
 
@@ -81,6 +82,9 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 	}
 	if err := errIfAnother(q, v.Desktop); err != nil {
 		return err
+	}
+	if _, seen, _ := parseRevision(q); v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
+		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.open", name, "")

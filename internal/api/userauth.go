@@ -108,7 +108,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		}
 		found, err := loop.Await(ctx, s.Site.Real, func(done func(site.Located, error)) { s.Site.Agent.Vouch(name, id, done) })
 		switch {
-		case errors.Is(err, site.ErrUnreachable):
+		case errors.Is(err, site.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
 			return unavailable("the sites that could know of desktop %s cannot be reached", name)
 		case err != nil && !errors.Is(err, site.ErrNotFound):
 			return err

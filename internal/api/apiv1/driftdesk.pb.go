@@ -8033,7 +8033,7 @@ type OpenDiskRequest struct {
 	// Only in the first message.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// Only in the first message. Of the revision, only the desktop counts.
+	// Only in the first message. It holds until the desktop is deleted or recovered.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

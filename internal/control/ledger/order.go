@@ -89,6 +89,11 @@ func (h *History) Revision() (revision uint64) {
 	return revision
 }
 
+// Discontinued reports whether the desktop has been deleted, restored or recovered since it was seen.
+func (h *History) Discontinued(since *Seen) bool {
+	return since != nil && h.Marks[aspectDeletion].Revision > since.Revision
+}
+
 func (o Order) digest() uint64 {
 	return hashOf(o.Event.Action + "\n" + o.Event.Detail + "\n" + o.Event.Move)
 }

@@ -76,7 +76,8 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	alice.checkpointed(north, began)
 	alice.scribble()
 	require.Regexp(t, `north +north/\d .*\d+s`, w.must("desktop", "standbys", "alice"))
-	seen := alice.revision()
+	seen, session := alice.revision(), user.connect("alice", "--follow=false")
+	session.dial()
 	move(w.idle("leaver"), south)
 	w.must("image", "push", "base", "--site", "south")
 	w.must("desktop", "create", "native", "--image", "base", "--site", "south", "--memory", "1MiB", "--workload", "off")
@@ -87,6 +88,8 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	w.must("site", "declare-lost", "south", "--yes")
 	w.alarm(north, "lost with their site.*alice and leaver")
 	require.Regexp(t, `(?s)alice +ann +south +north +north/\d .*native.*no checkpoint.*2 of 3 can be recovered.*Nothing has changed`, w.must("desktop", "recover"))
+	require.Contains(t, w.fails(refused, "desktop", "show", "alice"), "does not exist unless it is recovered")
+	user.through(desk).fails(unreachable, "desktop", "show", "alice", "--retry-for", "0s")
 	create := func(name string) []string {
 		return []string{"desktop", "create", name, "--image", "base", "--site", "north", "--memory", "1MiB", "--workload", "off"}
 	}
@@ -105,7 +108,13 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	alice.compare()
 	alice.stall("its site was lost")
 	alice.refusesAll(seen)
-	user.through(desk).must("desktop", "show", "alice")
+	session.says("reboot")
+	session.dial()
+	stream, err := w.api.OpenDisk(w.soon())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&apiv1.OpenDiskRequest{Name: "alice", Seen: seen}))
+	_, err = stream.Receive()
+	require.ErrorContains(t, err, "recovered since its disk was opened")
 	require.Contains(t, w.fails(refused, "desktop", "recover", "alice", "--yes"), "no lost desktop is named")
 
 	require.Regexp(t, "leaver +discarded", w.must("desktop", "recover", "leaver", "--discard", "--yes"))
