@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
@@ -14,10 +16,20 @@ type Gate struct {
 	pacer *pacer
 	work  time.Duration
 	turn  chan struct{}
+	limit *rate.Limiter
 }
 
 // NewGate returns a gate for work that counts as a piece of the given length.
-func NewGate(work time.Duration) *Gate { return &Gate{&process, work, make(chan struct{}, 1)} }
+func NewGate(work time.Duration) *Gate {
+	return &Gate{&process, work, make(chan struct{}, 1), rate.NewLimiter(rate.Inf, 0)}
+}
+
+// NewSteadyGate returns a gate that also holds a calm process to one piece at a time, after the first few.
+// It is for work that all of a node's desktops can be given in one instant, which would all have started before any signal showed it.
+func NewSteadyGate(work time.Duration) *Gate {
+	const atOnce = 8
+	return &Gate{&process, work, make(chan struct{}, 1), rate.NewLimiter(rate.Every(work), atOnce)}
+}
 
 // Wait returns when it is the caller's turn to start, or ctx has ended. Callers go in the order that they came.
 func (g *Gate) Wait(ctx context.Context) {
@@ -27,6 +39,7 @@ func (g *Gate) Wait(ctx context.Context) {
 		if rest := g.pacer.restAfter(g.work); rest > 0 {
 			_ = clock.Sleep(ctx, rest)
 		}
+		_ = g.limit.Wait(ctx)
 		<-g.turn
 	case <-ctx.Done():
 	}

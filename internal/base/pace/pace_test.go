@@ -93,7 +93,8 @@ func TestASmallPieceRestsLittleBesideLargeOnes(t *testing.T) {
 func TestAGateSpacesStartsOnlyWhileDesktopsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 10
-		g := &Gate{newPacer(), piece, make(chan struct{}, 1)}
+		g := NewGate(piece)
+		g.pacer = newPacer()
 		pass := func() time.Duration {
 			var all sync.WaitGroup
 			began := time.Now()

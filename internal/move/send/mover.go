@@ -40,6 +40,7 @@ type Mover struct {
 	encoder *encoder
 	early   chan struct{} // held by the moves that have opened a session before their turn
 	sizing  *pace.Gate    // before a move that has no session looks at its desktop
+	looking *pace.Gate    // and before a copy ahead does, so that no move waits behind those
 
 	sessions atomic.Int64 // open, or being opened
 
@@ -74,7 +75,7 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Mover{
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
-		sizing: pace.NewGate(sizingWork), inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
+		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
 		desktops: map[string]*desktop{}, origins: map[string]origin{},
 	}
 }

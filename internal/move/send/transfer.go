@@ -41,6 +41,9 @@ func (t *transfer) run(ctx context.Context) error {
 	if t.goal.move == "" && !s.mover.cfg.Link.Settings().CopyAhead {
 		return nil
 	}
+	if g, turn, _ := s.turn(ctx); g.move == "" {
+		s.mover.looking.Wait(turn)
+	}
 	keeper, err := s.route.Keeper()
 	if err != nil {
 		return err
