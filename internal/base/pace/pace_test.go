@@ -112,3 +112,19 @@ func TestAGateSpacesStartsOnlyWhileDesktopsWait(t *testing.T) {
 		require.Greater(t, pass(), 2*crowd*piece)
 	})
 }
+
+func TestASteadyGateSpacesACrowdEvenWhileCalm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 100
+		g, began := NewSteadyGate(piece), time.Now()
+		g.pacer = newPacer()
+		g.Wait(t.Context())
+		require.Zero(t, time.Since(began))
+		var all sync.WaitGroup
+		for range crowd {
+			all.Go(func() { g.Wait(t.Context()) })
+		}
+		all.Wait()
+		require.InEpsilon(t, crowd*piece, time.Since(began), 0.1)
+	})
+}
