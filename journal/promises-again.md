@@ -23,7 +23,7 @@ These come from the brief, the README and `docs/`. The last column names the aud
 | Two releases work together, also with each other's commands | Guarantees, upkeep | Every rule, in the mixed stage |
 | One slow disk stalls no write and closes no site | Guarantees, sick nodes | `freeze`, `wait` and `outcomes`, which it does not excuse. Writes through `disk serve` are held only to 4 s |
 | A full disk stops neither the ledger nor a lease, and a refusal names the node | The same | `requests`, `outcomes` |
-| A sick node is noticed, gets nothing new, and regains its standing | Sick nodes | Only that its alarm ends |
+| A sick node is noticed, gets nothing new, and regains its standing | Sick nodes | `reports` and `recovery`, for its alarm. Not what is placed there |
 | Saved notes survive a reboot | Guarantees, stand-in | `notes`. Not the page's own script |
 | A revoked token stops within a second, and `connect` exits with 3 | Guarantees, users | `tokens`. Not expiry, roles or expulsion |
 | A late order undoes no later one, and spares a name's next desktop | Guarantees, desktops | `orders` |

@@ -29,8 +29,11 @@ import (
 // FailoverAfter is the nodes' setting of that name.
 const FailoverAfter = 3 * time.Second
 
-// Sites have three nodes each, and are 30 to 50 ms apart.
+// Sites are 30 to 50 ms apart.
 var Sites = []string{"north", "south", "west"}
+
+// sizes gives one site a spare node, to which replicas, standbys and votes can go.
+var sizes = map[string]int{"north": 3, "south": 4, "west": 3}
 
 // Options describe a cluster.
 type Options struct {
@@ -80,7 +83,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	}
 	for i, site := range Sites {
 		link := network.Conditions{Mbit: 100, Queue: 50 * time.Millisecond, Delay: time.Duration(i+1) * 5 * time.Millisecond, LossPercent: 0.1}
-		options.Sites = append(options.Sites, testbed.Site{Name: cluster.Site(site), Nodes: 3, Link: link})
+		options.Sites = append(options.Sites, testbed.Site{Name: cluster.Site(site), Nodes: sizes[site], Link: link})
 	}
 	for _, d := range o.Desktops {
 		if d.Role != history.Ordered {
@@ -151,7 +154,10 @@ func (c *Cluster) Nodes(site string) (nodes []string) {
 		}
 		return nodes
 	}
-	return []string{site + "/1", site + "/2", site + "/3"}
+	for i := range sizes[site] {
+		nodes = append(nodes, fmt.Sprint(site, "/", i+1))
+	}
+	return nodes
 }
 
 // Path returns a new name in a private folder, which is short enough for a socket.

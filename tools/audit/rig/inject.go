@@ -12,6 +12,11 @@ import (
 	"github.com/driftdesk/driftdesk/tools/audit/history"
 )
 
+const (
+	noticeWithin = 15 * time.Second // of a node's falling sick
+	longSickness = 36 * time.Second // outlasts the time after which the site moves things off the node
+)
+
 // An Injector plays rounds of faults. A round ends when its faults have, and the whole cluster is well again.
 type Injector struct {
 	*Cluster
@@ -110,9 +115,12 @@ func (in *Injector) plan(kind history.Kind, desktop string, second bool) blow {
 	if kind == history.Cut || kind == history.CutOneWay {
 		b.Other = Pick(in.Draw, slices.DeleteFunc(in.Sites(), func(site string) bool { return site == b.Target }))
 	}
-	if kind == history.KillDesktops || kind == history.RottenLayer {
+	switch {
+	case kind == history.KillDesktops || kind == history.RottenLayer:
 		b.length = 0
-	} else if in.Draw.IntN(8) == 0 {
+	case kind.Sickens() && in.Draw.IntN(4) == 0:
+		b.length = longSickness
+	case in.Draw.IntN(8) == 0:
 		b.length = FailoverAfter + 5*time.Second // outlasts the time by which a dead host's desktops must have booted
 	}
 	if second && in.Draw.IntN(3) > 0 {
@@ -141,7 +149,10 @@ func (in *Injector) play(ctx context.Context, blows ...blow) error {
 			b.From = history.Now()
 			undo, err := in.begin(ctx, b.Fault)
 			if err == nil {
-				Rest(ctx, b.length)
+				if b.length == longSickness && len(blows) == 1 {
+					in.awaitAlarm(ctx, b.Fault)
+				}
+				Rest(ctx, b.From+b.length-history.Now())
 				err = undo()
 			}
 			if b.To = history.Now(); err != nil {
@@ -161,39 +172,4 @@ func (in *Injector) play(ctx context.Context, blows ...blow) error {
 		in.Log.Add(b.Fault)
 	}
 	return err
-}
-
-// Well says why the cluster is not ready for another fault, if it is not.
-func (c *Cluster) Well(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range c.Nodes("") {
-		group.Go(func() error { return c.siteWell(ctx, node) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, d := range c.Desktops {
-		if _, runs := c.Watcher.Where(d.Name); !runs && d.Role != history.Ordered {
-			return fmt.Errorf("%s does not run", d.Name)
-		}
-	}
-	return nil
-}
-
-// siteWell asks a node about its own site.
-func (c *Cluster) siteWell(ctx context.Context, node string) error {
-	var status struct {
-		Sites []struct {
-			Name, Leader string
-			Degraded     int `json:"degraded_desktops"`
-			Alarms       []string
-		}
-	}
-	if err := c.At(node).Run(ctx, "status", "--site", history.Site(node), "--json", "--retry-for", "200ms").Decode(&status); err != nil {
-		return err
-	}
-	if len(status.Sites) != 1 || status.Sites[0].Leader == "" || status.Sites[0].Degraded > 0 || len(status.Sites[0].Alarms) > 0 {
-		return fmt.Errorf("%s says %+v", node, status.Sites)
-	}
-	return nil
 }
