@@ -138,7 +138,7 @@ func (h Hello) Check(known ledger.Spec, local bool) error {
 		return fmt.Errorf("no desktop has %d bytes of memory and %d of disk", spec.MemoryBytes, spec.DiskBytes)
 	case !(h.Worth >= 0 && h.Worth <= ledger.Coming):
 		return fmt.Errorf("no standby is worth %v", h.Worth)
-	case local && !(same && known.Equal(spec)):
+	case local && (!same || !known.Equal(spec)):
 		return errors.New("the desktop is not the one that this site knows by its name")
 	}
 	return errors.Join(cluster.CheckName(h.Sighting.Name), cluster.CheckName(spec.ID)) // they name its folders

@@ -1,0 +1,36 @@
+# What a move or a stop may cost a virtual machine
+
+## A busy disk rebooted the guest
+
+A pause puts off slow disk requests, and QEMU saves each as a structure of 48 KiB, with room for 1,024 segments whatever it holds. About 20 overflowed the 1 MiB for the devices' state, and the supervisor treated every error as fatal.
+There were two faults, and they have separate cures.
+
+| For the room | |
+|---|---|
+| A larger reserve | Two full queues are 25 MB, and there is a queue for each processor. It would also change every guest's RAM. |
+| A shallower queue | Changes the hardware of running guests, and slows every disk. |
+| Waiting for the disk instead | Is the stall that putting requests off was meant to end. |
+| **Compressing the state** | It is nearly all zeros. Two full queues of 254 scattered pages each now fit. |
+
+It is compressed only when it would not fit, because the release before must go on loading what it could before. A guest with many processors and every queue full can still overflow, and so can other things, such as a large ROM.
+So a failed save is now only an answer to the pause: the attempt is abandoned with the reason, and the guest runs on.
+
+Whether a desktop rebooted during a move is worked out from its stalls when the move is described. A field in the ledger would be exact for longer, but would not work until a whole site had been upgraded.
+The command still exits with 0, which is documented to mean that the desktop is where it was sent.
+
+## Powering off
+
+The first idea was to read the supervisor's exit status. A daemon that has restarted is not its parent, and one that is away would find only a dead socket and boot the guest again.
+So the supervisor marks its control page and waits to be killed. QEMU also exits with 0 on SIGTERM, as at a node's shutdown, and taking that for the guest's wish would leave desktops off after a node's restart. Its own message tells the two apart.
+
+A user's `connect` starts a guest that has powered off only when it begins or takes a new connection. Had an open session done so, nobody could have shut a guest down through ssh.
+An operator's stop is a different state in the ledger, since operators stop desktops to work on their disks.
+
+## A QEMU that cannot start
+
+Reading `-machine help` would catch the case that was reported, and miss a bad accelerator, a missing ROM or a broken wrapper. The node starts the smallest real guest instead, and remembers a success for a minute.
+
+## Changing the hardware
+
+A desktop's sizes were fixed for its life, and hash trees of different sizes cannot be compared. Making a new desktop from the old would have needed none of that to change, but loses the standbys of a disk that took a night to copy.
+A store does not record its size, so a grown disk is the same files opened again, in a new term. Memory is only a cache, and a stopped desktop's is worth little, so a copy of another size simply counts as another desktop's.
