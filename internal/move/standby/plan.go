@@ -41,6 +41,7 @@ type plan struct {
 func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	speaks := func(n cluster.Node) bool { return s.Nodes[n].Version >= ledger.MendsSince }
 	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up && speaks(n) }
+	slow := func(n cluster.Node) bool { return s.Ailing(n) && !s.Nodes[n].Ailment.OfDisk() } // the WAN is likely quicker
 	m := d.Pending()
 	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self)}
 	if up(d.Host.Node) {
@@ -52,7 +53,7 @@ func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	case d.Host.Node == self || m != nil && m.ToNode == self || d.Attempt.Inbound() && d.Attempt.To == self:
 		p.duty = leading
 		if p.away || len(d.Standbys) > 0 {
-			p.others = slices.DeleteFunc(slices.Concat(d.Copies(), d.Former), func(n cluster.Node) bool { return n == self || !up(n) })
+			p.others = slices.DeleteFunc(slices.Concat(d.Copies(), d.Former), func(n cluster.Node) bool { return n == self || !up(n) || slow(n) })
 		}
 		if d.Host.Node == self && d.Heir != self && speaks(d.Heir) {
 			p.heir = daemon{d.Heir, s.Nodes[d.Heir].Joined}
