@@ -2,9 +2,7 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -49,12 +47,16 @@ func replay(dir string, length time.Duration, ages []time.Duration, search bool)
 		return nil, err
 	}
 	d := desktop{memory: make([]byte, t.Pages()*page.Size), onDisk: map[uint64]codec.Ref{}, blocks: newLikeness(), search: search}
-	if err := d.addDisk(codec.Base, filepath.Join(dir, trace.BaseFile)); err != nil {
+	if err := d.addImage(filepath.Join(dir, trace.BaseFile)); err != nil {
 		return nil, err
 	}
-	// A qcow2 file keeps its blocks aligned, so it can stand for the overlay as it is.
-	if err := d.addDisk(codec.Disk, filepath.Join(dir, "overlay.qcow2")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	for step, err := range t.DiskSteps() {
+		if err != nil {
+			return nil, err
+		}
+		if index(d.onDisk, step.Content, codec.Ref{Source: codec.Disk, Number: step.Page}) && search {
+			d.blocks.add(bytes.Clone(step.Content))
+		}
 	}
 	empty, zeros := map[page.Number][]byte{}, make([]byte, page.Size)
 	for step, err := range t.Memory() {
@@ -103,7 +105,7 @@ func replay(dir string, length time.Duration, ages []time.Duration, search bool)
 
 func (d *desktop) at(n page.Number) []byte { return page.At(d.memory, int(n)) }
 
-func (d *desktop) addDisk(source codec.Source, path string) error {
+func (d *desktop) addImage(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -118,7 +120,7 @@ func (d *desktop) addDisk(source codec.Source, path string) error {
 		return fmt.Errorf("map %s: %w", path, err)
 	}
 	for n := range len(data) / page.Size {
-		if block := page.At(data, n); index(d.onDisk, block, codec.Ref{Source: source, Number: page.Number(n)}) && d.search {
+		if block := page.At(data, n); index(d.onDisk, block, codec.Ref{Source: codec.Base, Number: page.Number(n)}) && d.search {
 			d.blocks.add(block)
 		}
 	}
