@@ -12,7 +12,7 @@ func (t *Tree) Next(n page.Number) (page.Number, bool) {
 
 func (n *node) next(at Branch, from page.Number) (page.Number, bool) {
 	for i := 0; n != nil && i < Fanout; i++ {
-		switch first := int(at.firstPage(i)); {
+		switch first := at.firstPage(i); {
 		case first+span(at.Level)/Fanout <= int(from):
 		case at.Level > 0:
 			if found, ok := n.subtrees.children[i].next(at.child(i), from); ok {
