@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
 func main() {
@@ -88,13 +87,4 @@ func (o option) row(columns [][]*sample) (string, error) {
 		cells = append(cells, fmt.Sprintf("%.0f (%.0f)", kB/float64(len(samples)), ms/float64(len(samples))))
 	}
 	return "| " + strings.Join(cells, " | ") + " |\n", nil
-}
-
-// cpuTime is what the calling thread has used, which a busy machine disturbs less than the time that passes.
-func cpuTime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now); err != nil {
-		log.Fatal(err)
-	}
-	return time.Duration(now.Nano())
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/experiments/internal/cpu"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
@@ -68,7 +69,7 @@ func (u use) clock() time.Duration {
 	if u.decode || u.level == codec.Urgent {
 		return time.Duration(time.Now().UnixNano())
 	}
-	return cpuTime()
+	return cpu.Time()
 }
 
 func (u use) measure(s *sample) (size int, took time.Duration, err error) {

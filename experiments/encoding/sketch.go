@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/driftdesk/driftdesk/experiments/internal/cpu"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 )
@@ -102,7 +103,7 @@ func (k sketch) measure(s *sample) (size int, _ time.Duration, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	start := cpuTime()
+	start := cpu.Time()
 	pages := slices.DeleteFunc(slices.Clone(s.pages), func(p codec.Page) bool { return !p.HasContent() })
 	for batch := range slices.Chunk(pages, k.batch) {
 		var out streams
@@ -131,7 +132,7 @@ func (k sketch) measure(s *sample) (size int, _ time.Duration, err error) {
 		}
 		size += len(e.EncodeAll(out.shapes, e.EncodeAll(out.changes, e.EncodeAll(out.wholes, nil))))
 	}
-	return size, cpuTime() - start, nil
+	return size, cpu.Time() - start, nil
 }
 
 func (k sketch) smallest(judge *zstd.Encoder, p codec.Page) form {

@@ -15,6 +15,7 @@ const (
 	Ordinary
 	Thorough
 	Utmost
+	Dense // at both ends, and far too slow to keep the link full: see HasTime
 )
 
 // A Round sizes the batches of one pass over what a receiver lacks.
@@ -23,6 +24,7 @@ type Round struct {
 	Memory   int64 // the desktop's, in bytes
 	Ahead    bool  // nobody waits for it
 	Long     bool  // it leaves out the pages that keep changing
+	Dense    bool  // its batches take that effort, if they repay it
 	Short    bool  // as Move.Short says
 
 	size int // pages, of the next batch

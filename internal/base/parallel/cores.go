@@ -64,6 +64,9 @@ func crowded(perCore float64) bool {
 	return g.onOurCores()-1 >= perCore*float64(g.cores)
 }
 
+// Idle reports whether half of the cores have nothing to do, so that work which could be left undone costs nobody anything.
+func Idle() bool { return !crowded(0.5) }
+
 func (g *gauge) count() {
 	text, _ := os.ReadFile("/proc/loadavg")
 	var average float64

@@ -2,9 +2,11 @@
 //
 // A batch depends only on what the receiver held before it. Numbers are unsigned varints:
 //
-//	batch  = version | pages | 16 bytes of digest | the eight streams, in order
+//	batch  = version | pages | 16 bytes of digest | the eight streams, in order | in version 3, four more
 //	stream = frames | frame...
 //	frame  = length | packed length | that much zstd, or the bytes themselves if the two are equal
+//
+// Version 3 is for level Dense alone. It adds modelled pages (see words.go), whose streams are packed by context mixing (see mix.go).
 //
 // Like lies beside like, so that a run of neighbouring pages or references is a run of equal bytes.
 package codec
@@ -21,7 +23,8 @@ import (
 const MaxPages = 8192
 
 const (
-	version    = 2
+	version, denseVersion = 2, 3
+
 	digestSize = 16
 	chunkPages = 128 // one goroutine's share of a batch
 )
@@ -33,10 +36,17 @@ const (
 	targets        // for each reference or twin, a signed step from the target of the last of that kind
 	shapes         // for each diff, where its runs lie
 	changes        // for each diff, the bytes of its runs
-	splices        // for each page in full, the stretches that are left out
+	splices        // for each page that is in full or modelled, the stretches that are left out
 	wholes         // whole and rewritten pages; the dictionary is the old versions of the rewritten
 	noises         // noise pages
-	streamCount
+
+	clues    // for each word of a modelled page, how to find it
+	steps    // for each near pointer among those, its distance from the last
+	pointers // the other pointers that no guess matched
+	literals // and the other words
+
+	denseStreams
+	streamCount = clues
 )
 
 // A kind says how a page is sent.
@@ -48,11 +58,13 @@ const (
 	fromDisk
 	fromMemory
 	zero
-	twin      // equal to an earlier page of the batch, whose index is the target
-	diff      // its old version with some runs replaced
-	whole     // in full
-	rewritten // in full, but compressed with its old version at hand
-	noise     // in full, and not worth an effort to compress
+	twin       // equal to an earlier page of the batch, whose index is the target
+	diff       // its old version with some runs replaced
+	whole      // in full
+	rewritten  // in full, but compressed with its old version at hand
+	noise      // in full, and not worth an effort to compress
+	modelled   // word by word, in version 3
+	remodelled // that, with its old version at hand
 	kindCount
 )
 

@@ -14,13 +14,13 @@ import (
 
 func TestEveryKindArrivesAtEveryLevel(t *testing.T) {
 	pages := everyKind()
-	for _, level := range allLevels {
+	for _, level := range append(allLevels, Dense) {
 		roundTrip(t, pages, level)
 		roundTrip(t, nil, level)
 	}
 	d := decoder{in: reader{rest: Encode(nil, pages, Better)[2+digestSize:]}}
 	require.NoError(t, d.readIndex(len(pages), largestVolume))
-	require.NotContains(t, d.counts, 0)
+	require.NotContains(t, d.counts[:modelled], 0)
 }
 
 func TestEncodeAppends(t *testing.T) {

@@ -17,8 +17,9 @@ import (
 func Decode(data []byte, limit int, held Held) (Batch, error) {
 	d := decoder{in: reader{rest: data}, held: held}
 	defer func() { giveBack(d.rooms...) }()
-	if v := d.in.number(math.MaxInt); v != version {
-		d.in.fail("version %d, but only %d is known", v, version)
+	v := d.in.number(math.MaxInt)
+	if d.dense = v == denseVersion; v != version && !d.dense {
+		d.in.fail("version %d, but only %d and %d are known", v, version, denseVersion)
 	}
 	count := d.in.number(min(limit, MaxPages))
 	want := d.in.take(digestSize)
@@ -42,7 +43,8 @@ func Decode(data []byte, limit int, held Held) (Batch, error) {
 type decoder struct {
 	in      reader
 	held    Held
-	streams [streamCount]reader
+	dense   bool
+	streams [denseStreams]reader
 	rooms   [][]byte // borrowed for them
 	entries []entry
 	counts  [kindCount]int
@@ -77,9 +79,13 @@ func (d *decoder) readIndex(count, limit int) error {
 	}
 	d.entries = make([]entry, count)
 	var last [kindCount]int
+	highest := noise
+	if d.dense {
+		highest = remodelled
+	}
 	for i, next := 0, 0; i < count; i, next = i+1, next+1 {
 		next += d.streams[gaps].number(min(limit-1, math.MaxUint32) - next)
-		k := kind(d.streams[kinds].number(int(kindCount) - 1))
+		k := kind(d.streams[kinds].number(int(highest)))
 		switch k {
 		case fromBase, fromDisk, fromMemory:
 			last[k] = d.streams[targets].step(last[k], math.MaxUint32)
@@ -99,7 +105,7 @@ func (d *decoder) readContent() error {
 		return err
 	}
 	size := func(k kind) int { return d.counts[k] * page.Size }
-	full := d.counts[whole] + d.counts[rewritten] + d.counts[noise]
+	full := d.counts[whole] + d.counts[rewritten] + d.counts[noise] + d.counts[modelled] + d.counts[remodelled]
 	if err := d.readStreams(dictionary, shapes, d.counts[diff]*maxShape, size(diff), full*maxSplices, size(whole)+size(rewritten), size(noise)); err != nil {
 		return err
 	}
@@ -117,6 +123,13 @@ func (d *decoder) readContent() error {
 			inFull(e, wholes)
 		case noise:
 			inFull(e, noises)
+		case modelled, remodelled:
+			e.splices, _ = lists.read(&d.streams[splices])
+		}
+	}
+	if d.dense && d.streams[splices].err == nil {
+		if err := d.readModelled(); err != nil {
+			return err
 		}
 	}
 	return finish(&d.in, &d.streams[shapes], &d.streams[changes], &d.streams[splices], &d.streams[wholes], &d.streams[noises])

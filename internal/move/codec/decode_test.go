@@ -64,7 +64,7 @@ func TestDamageNeverGivesWrongPages(t *testing.T) {
 // forge makes a batch from its streams.
 func forge(count int, streams [streamCount][]byte) []byte {
 	header := append(binary.AppendUvarint([]byte{version}, uint64(count)), make([]byte, digestSize)...)
-	return appendStreams(header, streams, nil, Fast)
+	return appendStreams(header, streams[:], nil, Fast)
 }
 
 func TestMalformedStreams(t *testing.T) {
@@ -73,8 +73,9 @@ func TestMalformedStreams(t *testing.T) {
 		return forge(1, streams)
 	}
 	for name, data := range map[string][]byte{
-		"unknown version":        {version + 1},
+		"unknown version":        {denseVersion + 1},
 		"unknown kind":           one(kindCount, [streamCount][]byte{}),
+		"a later version's kind": one(modelled, [streamCount][]byte{splices: {0}}),
 		"its own twin":           one(twin, [streamCount][]byte{targets: {0}}),
 		"negative reference":     one(fromBase, [streamCount][]byte{targets: {1}}),
 		"run past the page":      one(diff, [streamCount][]byte{shapes: {2, 0xff, 0x1f, 0}, changes: {1, 2}}),
@@ -106,6 +107,7 @@ func FuzzDecode(f *testing.F) {
 	pages := everyKind()
 	held := holding(pages)
 	f.Add(Encode(nil, pages, Better))
+	f.Add(Encode(nil, pages, Dense))
 	for i := range pages {
 		f.Add(Encode(nil, pages[i:i+1], Better))
 	}

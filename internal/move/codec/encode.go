@@ -17,7 +17,9 @@ func Encode(dst []byte, pages []Page, level Level) []byte {
 	deltas := make([]delta, len(pages)/chunkPages+1)
 	level.each(len(deltas), func(chunk int) {
 		for i := chunk * chunkPages; i < min((chunk+1)*chunkPages, len(pages)); i++ {
-			if sent[i] == whole {
+			if sent[i] == whole && level == Dense {
+				sent[i] = deltas[chunk].chooseDense(&pages[i])
+			} else if sent[i] == whole {
 				sent[i] = deltas[chunk].choose(&pages[i], levels[level].primed)
 			}
 		}
@@ -26,8 +28,12 @@ func Encode(dst []byte, pages []Page, level Level) []byte {
 	defer giveBack(streams[wholes], streams[noises], dictionary)
 
 	sum := digest(len(pages), func(i int) (page.Number, page.Hash) { return pages[i].Number, pages[i].Hash })
-	dst = append(binary.AppendUvarint(append(dst, version), uint64(len(pages))), sum[:]...)
-	return appendStreams(dst, streams, dictionary, level)
+	v, used := byte(version), streams[:streamCount]
+	if level == Dense {
+		v, used = denseVersion, streams[:]
+	}
+	dst = append(binary.AppendUvarint(append(dst, v), uint64(len(pages))), sum[:]...)
+	return appendStreams(dst, used, dictionary, level)
 }
 
 // each calls do for each of [0, n).
@@ -68,9 +74,10 @@ func findCopies(pages []Page) (sent []kind, target []int64) {
 }
 
 // gather sorts what is to be sent into the streams.
-func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams [streamCount][]byte, dictionary []byte) {
+func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams [denseStreams][]byte, dictionary []byte) {
 	var (
 		pieces [streamCount][][]byte
+		words  *model
 		olds   [][]byte
 		last   [kindCount]int64
 		next   page.Number
@@ -88,6 +95,12 @@ func gather(pages []Page, sent []kind, target []int64, deltas []delta) (streams 
 			fallthrough
 		case whole:
 			streams[splices], pieces[wholes] = lists.write(streams[splices], pieces[wholes], p)
+		case modelled, remodelled:
+			if words == nil {
+				words = new(model)
+			}
+			streams[splices], _ = lists.write(streams[splices], nil, p)
+			words.write(&streams, p.Content, p.oldOrZeros(), p.Splices)
 		case noise:
 			streams[splices], pieces[noises] = lists.write(streams[splices], pieces[noises], p)
 		}

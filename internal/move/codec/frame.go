@@ -33,9 +33,9 @@ var (
 	decoders idle.Pool[zstd.Decoder]
 )
 
-func appendStreams(dst []byte, streams [streamCount][]byte, dictionary []byte, level Level) []byte {
+func appendStreams(dst []byte, streams [][]byte, dictionary []byte, level Level) []byte {
 	var frames []frame
-	var counts [streamCount]int
+	counts := make([]int, len(streams))
 	for s, stream := range streams {
 		for raw := range slices.Chunk(stream, levels[level].frame) {
 			frames = append(frames, frame{stream: s, raw: raw})
@@ -44,6 +44,8 @@ func appendStreams(dst []byte, streams [streamCount][]byte, dictionary []byte, l
 	}
 	level.each(len(frames), func(i int) {
 		switch f := &frames[i]; {
+		case f.stream >= streamCount:
+			f.mix()
 		case f.stream == wholes:
 			f.pack(level, dictionary)
 		case len(f.raw) < smallFrame:
@@ -115,7 +117,11 @@ func readStream(r *reader, s, limit int) (room []byte, frames []frame) {
 
 // unpackAll fills the raw of each frame.
 func unpackAll(frames []frame, dictionary []byte) error {
-	return parallel.Chunks(len(frames), 1, func(from, to int) error {
+	size := 1
+	if len(frames) > 0 && frames[0].stream >= streamCount { // nobody waits for these, and each takes large tables
+		size = len(frames)
+	}
+	return parallel.Chunks(len(frames), size, func(from, to int) error {
 		for _, f := range frames[from:to] {
 			if err := f.unpack(dictionary); err != nil {
 				return fmt.Errorf("%w: stream %d: %w", ErrMalformed, f.stream, err)
@@ -129,6 +135,9 @@ func (f frame) unpack(dictionary []byte) error {
 	if len(f.packed) == len(f.raw) {
 		copy(f.raw, f.packed)
 		return nil
+	}
+	if f.stream >= streamCount {
+		return f.unmix()
 	}
 	d := decoders.Get()
 	if d == nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A Level trades the sender's time for bytes. It changes nothing for the caller of Decode.
+// A Level trades the sender's time for bytes. Decode needs no telling which was used.
 type Level uint8
 
 // Fast to Best work on the caller's goroutine alone, so the time that they take is their cost.
@@ -17,6 +17,10 @@ const (
 	Better
 	Best
 	Urgent // for a last delta: Good in short frames, spread over the machine's cores
+
+	// Dense is for bytes that have time. It takes about 25 times as long as Good, and as long again to decode, which
+	// nodes before protocol version 2 cannot. It also works on the caller's goroutine alone. No Governor picks it.
+	Dense
 )
 
 var levels = [...]struct {
@@ -31,6 +35,7 @@ var levels = [...]struct {
 	Better: {"better", zstd.SpeedBetterCompression, maxFrame, true, 4.5},
 	Best:   {"best", zstd.SpeedBestCompression, maxFrame, true, 10},
 	Urgent: {name: "urgent", effort: zstd.SpeedDefault, frame: 512 << 10},
+	Dense:  {name: "dense", effort: zstd.SpeedBetterCompression, frame: maxFrame},
 }
 
 func (l Level) String() string { return levels[l].name }
@@ -61,9 +66,9 @@ func (g *Governor) Level(rate, cores float64) Level {
 	return level
 }
 
-// Observe records that Encode took so long to yield size bytes. Urgent batches tell nothing, and are ignored.
+// Observe records that Encode took so long to yield size bytes. Urgent and Dense batches tell nothing, and are ignored.
 func (g *Governor) Observe(level Level, size int, took time.Duration) {
-	if level == Urgent {
+	if level > Best {
 		return
 	}
 	g.mu.Lock()

@@ -90,6 +90,9 @@ type (
 	Welcome struct {
 		Replicas []cluster.Node
 		Roots    [Volumes]page.Hash
+
+		// Dense says that the receiver can decode that level of the codec, and has a core to spare for it.
+		Dense bool `cbor:",omitempty"`
 	}
 
 	// PeekReply says what a Hello would find.

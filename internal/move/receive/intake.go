@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
@@ -84,7 +85,7 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if in.hello.Load {
 		in.load()
 	}
-	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name))}
+	w := protocol.Welcome{Replicas: protocol.HostFirst(in.Self, in.Site.Record(in.name)), Dense: parallel.Idle()}
 	for v := range protocol.Volumes {
 		w.Roots[v] = in.tree(v).Root()
 	}

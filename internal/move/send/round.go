@@ -45,9 +45,20 @@ func (t *transfer) sendRound(ctx context.Context, round policy.Round) error {
 	p := &t.plan
 	round.Long, round.Memory = p.sends != nil, t.sender.source.Record.Spec.MemoryBytes
 	paced := round.Long || !round.Short || p.todo.Len() > mostUnpaced
-	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead)
+	if round.Ahead {
+		if release, ok := t.takeDense(); ok {
+			defer release()
+			round.Dense = true
+		}
+	}
+	t.sender.log.Debug("a round begins", "pages", p.todo.Len(), "bytes", p.bytes(), "later", p.later, "ahead", round.Ahead, "dense", round.Dense)
 	for v := range protocol.Volumes {
 		for len(p.todo[v]) > 0 {
+			if t.session.Slow() { // one at a time takes one core, and holds up a move that is asked for meanwhile the least
+				if err := t.session.Flush(ctx); err != nil {
+					return err
+				}
+			}
 			if err := t.session.Room(ctx, round.Reserve(t.flow.Status().Rate)); err != nil {
 				return err
 			}
@@ -105,7 +116,11 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 	p.lacking -= len(numbers)
 	load, lacking, effort, rate := nearEnd && !t.loading, p.lacking, round.Effort(p.bytes()), round.Capacity
 	t.loading = t.loading || load
-	return t.session.Send(func(seq uint64) []byte {
+	send := t.session.Send
+	if round.Dense && codec.Repays(parcel.Pages()) {
+		send, effort = t.session.SendSlow, policy.Dense
+	}
+	return send(func(seq uint64) []byte {
 		if paced {
 			defer pace.Begin().End()
 		}

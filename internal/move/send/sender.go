@@ -35,6 +35,7 @@ type sender struct {
 	// These belong to the sender's goroutine.
 	route   *session.Route
 	mirror  *source.Mirror
+	created time.Time
 	refresh policy.Refresh
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
@@ -52,8 +53,8 @@ func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 	s := &sender{
 		mover: m, source: d.source, to: to, log: m.cfg.Log.With("desktop", record.Name, "to", to.site), changed: make(chan struct{}, 1),
 		route: m.streams.Route(to.site, to.node, left.node), mirror: d.source.Mirror(to.site, left.trees),
-		refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
-		goal:    g, withdraw: func() {}, replan: func() {},
+		created: time.Now(), refresh: policy.Refresh{Scale: m.cfg.Scale, Memory: record.Spec.MemoryBytes},
+		goal: g, withdraw: func() {}, replan: func() {},
 	}
 	s.ctx, s.cancel = context.WithCancel(d.ctx)
 	s.lag.Store(new(Lag))

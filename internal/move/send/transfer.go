@@ -23,11 +23,12 @@ type transfer struct {
 	flow   *uplink.Flow
 	heard  time.Time // from both schedulers
 
-	session  *session.Session
-	detach   func() bool // lets the session outlast the transfer's context
-	id       uint64
-	replicas []cluster.Node // at the receiver
-	loading  bool           // the receiver has been asked to load the memory
+	session    *session.Session
+	detach     func() bool // lets the session outlast the transfer's context
+	id         uint64
+	takesDense bool           // as the receiver's welcome said
+	replicas   []cluster.Node // at the receiver
+	loading    bool           // the receiver has been asked to load the memory
 
 	levelling bool // its only work is a checkpoint
 
@@ -133,6 +134,7 @@ func (t *transfer) connect(ctx context.Context, load bool) (exact bool, err erro
 	}
 	context.AfterFunc(opened.Context(), cancel)
 	t.session, t.id, t.loading, t.replicas = opened, hello.Session, load, welcome.Replicas
+	t.takesDense = welcome.Dense
 	return s.mirror.Correct(welcome.Roots, opened.Learn)
 }
 

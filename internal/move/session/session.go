@@ -25,6 +25,9 @@ const (
 	// mostQueued bounds the steps that wait to be written, however small they are.
 	mostQueued = 64
 
+	// slowFactor allows for the slowest step, which takes about protocol.SilentAtMost, on a receiver that has since become busy.
+	slowFactor = 4
+
 	// partWithin bounds the goodbye, which only saves the next session a new stream.
 	partWithin = 2 * time.Second
 )
@@ -49,8 +52,9 @@ type Session struct {
 	mu       sync.Mutex
 	written  uint64 // the last step that has been, whole
 	acked    uint64
-	encoding int // steps
-	backlog  int // bytes that are encoded, and not yet written
+	slow     uint64 // the last step that is slow to encode and to decode
+	encoding int    // steps
+	backlog  int    // bytes that are encoded, and not yet written
 	hung     *time.Timer
 }
 
@@ -102,7 +106,7 @@ func (s *Session) Part() bool {
 	defer s.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, partWithin)
 	defer cancel()
-	if s.Flush(ctx) != nil {
+	if s.Flush(ctx) != nil || s.Slow() && s.Settle() != nil {
 		return false
 	}
 	answer, _ := s.ask(protocol.Bye{})
@@ -159,8 +163,16 @@ func (s *Session) note(a protocol.Applied) {
 	s.acked = a.Seq
 	chans.Signal(s.news)
 	if s.hung.Stop(); s.acked < s.written {
-		s.hung.Reset(protocol.SilentAtMost)
+		s.hung.Reset(s.patience())
 	}
+}
+
+// patience returns how long the receiver may take over its next step. It needs the lock.
+func (s *Session) patience() time.Duration {
+	if s.acked < s.slow {
+		return slowFactor * protocol.SilentAtMost
+	}
+	return protocol.SilentAtMost
 }
 
 func (s *Session) write() error {
@@ -178,7 +190,7 @@ func (s *Session) write() error {
 		s.mu.Lock()
 		s.backlog -= len(frame)
 		if s.written = seq; s.acked == seq-1 {
-			s.hung.Reset(protocol.SilentAtMost)
+			s.hung.Reset(s.patience())
 		}
 		s.mu.Unlock()
 		chans.Signal(s.news)
@@ -229,6 +241,17 @@ func (s *Session) Send(encode func(seq uint64) []byte) error {
 	seq := s.seq
 	return s.enqueue(func() []byte { return encode(seq) })
 }
+
+// SendSlow is Send for a step that may take seconds to encode, and as long to decode.
+func (s *Session) SendSlow(encode func(seq uint64) []byte) error {
+	s.mu.Lock()
+	s.slow = s.seq + 1
+	s.mu.Unlock()
+	return s.Send(encode)
+}
+
+// Slow reports whether the last step was such a one.
+func (s *Session) Slow() bool { return s.seq > 0 && s.reached(&s.slow) }
 
 func (s *Session) enqueue(encode func() []byte) error {
 	s.mu.Lock()

@@ -144,7 +144,7 @@ func (m *Mirror) Take(ctx context.Context, v protocol.Volume, numbers []page.Num
 		return nil, err
 	}
 	if splices && m.source.guest != nil {
-		m.splicer()(p)
+		m.splicer(ctx)(p)
 	}
 	for i, n := range numbers {
 		m.theirs.set(v, n, p.hashes[i])

@@ -1,6 +1,8 @@
 package source
 
 import (
+	"context"
+
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -13,17 +15,22 @@ const spliceChunk = 512 // pages
 // Indexed reports whether splices can be found without first indexing the desktop's memory.
 func (s *Source) Indexed() bool { return s.index.Load() != nil }
 
-// splicer returns what finds splices for the next batch, in the image and in the memory that the receiver holds now.
-func (m *Mirror) splicer() func(*Parcel) {
+// splicer returns what finds splices for the next batch, in the image and in what the receiver holds now.
+// The disk counts too, since a file that has been downloaded also lies in buffers, at other offsets.
+func (m *Mirror) splicer(ctx context.Context) func(*Parcel) {
 	s := m.source
 	ours, held := m.ours[protocol.Memory], m.theirs.trees[protocol.Memory].Clone()
 	if !s.Indexed() && s.index.CompareAndSwap(nil, codec.NewIndex(held.Pages())) {
 		s.working.Go(func() { s.fillIndex(ours, held) })
 	}
 	index := s.index.Load()
+	heldDisk := m.theirs.trees[protocol.Disk].Clone()
 	read := func(ref codec.Ref, dst []byte) bool {
-		if ref.Source == codec.Base {
+		switch ref.Source {
+		case codec.Base:
 			return s.image.Read(ref.Number, dst) == nil
+		case codec.Disk:
+			return m.Covers(protocol.Disk) && s.readBlock(ctx, ref.Number, heldDisk.Get(ref.Number), dst)
 		}
 		return s.shadow.Read([]page.Number{ref.Number}, func(int) []byte { return dst })[0] == held.Get(ref.Number)
 	}
@@ -38,11 +45,25 @@ func (m *Mirror) splicer() func(*Parcel) {
 			return nil
 		})
 		for i, found := range anchors {
-			if p.volume == protocol.Memory && found != nil {
-				index.Add(codec.Ref{Source: codec.Memory, Number: p.numbers[i]}, found)
+			if found != nil {
+				index.Add(codec.Ref{Source: protocol.SourceOf(p.volume), Number: p.numbers[i]}, found)
 			}
 		}
 	}
+}
+
+// readBlock reads a block of the overlay, and reports whether it still has the given hash.
+func (s *Source) readBlock(ctx context.Context, n page.Number, h page.Hash, dst []byte) bool {
+	if h == page.Absent {
+		return false
+	}
+	hashes, content, err := s.read(ctx, protocol.Disk, []page.Number{n})
+	if err != nil {
+		return false
+	}
+	defer page.Return(content)
+	copy(dst, content)
+	return hashes[0] == h
 }
 
 // fillIndex adds the pages that will not be sent as content, since the image or the receiver has them.
