@@ -13,7 +13,8 @@ browse_to() { focus 'Mozilla Firefox'; xdotool key ctrl+l; sleep 1; xdotool type
 
 write_document() { # opens a document that has been sent, adds to it, saves it and closes it
   local name=letter$((++letters))
-  { echo '<office:document xmlns:office="urn:oasis:names:tc:opendocument:xmlns:office:1.0" xmlns:text="urn:oasis:names:tc:opendocument:xmlns:text:1.0"'
+  { echo '<?xml version="1.0" encoding="UTF-8"?>'
+    echo '<office:document xmlns:office="urn:oasis:names:tc:opendocument:xmlns:office:1.0" xmlns:text="urn:oasis:names:tc:opendocument:xmlns:text:1.0"'
     echo 'office:version="1.3" office:mimetype="application/vnd.oasis.opendocument.text"><office:body><office:text>'
     for _ in 1 2 3; do fresh_text | head -c 12000 | fold -sw 600 | sed 's|.*|<text:p>&</text:p>|'; done
     echo '</office:text></office:body></office:document>'
