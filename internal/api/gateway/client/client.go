@@ -103,6 +103,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	for _, g := range listed.GetGateways() {
 		site := cluster.Node(g.GetNode()).Site()
 		c.gateways[site] = append(c.gateways[site], g)
+		resolve.System.Learn(g.GetAddress()) // so that it can take over while the name server is away
 	}
 	c.life, c.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	site := cfg.Site
