@@ -107,7 +107,6 @@ func FuzzDecode(f *testing.F) {
 	pages := everyKind()
 	held := holding(pages)
 	f.Add(Encode(nil, pages, Better))
-	f.Add(Encode(nil, pages, Dense))
 	for i := range pages {
 		f.Add(Encode(nil, pages[i:i+1], Better))
 	}

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -130,4 +131,23 @@ func TestADamagedDenseBatchIsRefused(t *testing.T) {
 	clear(held[Ref{Memory, 1}][:8])
 	_, err := Decode(data, 2, held)
 	require.ErrorIs(t, err, ErrMismatch)
+}
+
+// FuzzDenseStreams leaves its streams unmixed, since mixing is too slow to fuzz through. The test above covers that.
+func FuzzDenseStreams(f *testing.F) {
+	f.Add([]byte{0, byte(remodelled)}, bytes.Repeat([]byte{0xf0}, pageWords/16), []byte{})
+	f.Add([]byte{0, byte(modelled)}, []byte{byte(nearPointer), byte(farPointer), byte(literal), 0xff}, make([]byte, 8))
+	held := receiver{{Memory, 0}: newMaker(5).records(1 << 46), {Base, 0}: zeros()}
+	f.Fuzz(func(t *testing.T, head, clueBytes, rest []byte) {
+		if len(head) < 2 {
+			return
+		}
+		data := append([]byte{denseVersion, 1}, make([]byte, digestSize)...)
+		lists := append(slices.Clone(head[2:]), 0)
+		for _, raw := range [denseStreams][]byte{gaps: head[:1], kinds: head[1:2], splices: lists, clues: clueBytes, steps: rest[:len(rest)%8], pointers: rest, literals: rest} {
+			data = append(binary.AppendUvarint(binary.AppendUvarint(append(data, 1), uint64(len(raw))), uint64(len(raw))), raw...)
+		}
+		_, err := Decode(data, 1, held)
+		require.True(t, errors.Is(err, ErrMalformed) || errors.Is(err, ErrMismatch) || errors.Is(err, errNotHeld), err)
+	})
 }
