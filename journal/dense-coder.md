@@ -37,7 +37,7 @@ On the half that nothing was tuned on, Dense is 27% under Good with the same spl
 
 ## The disk
 
-Sorting the first refresh's bytes by kind showed a fifth in the disk, nearly all of it new files, and as much in memory that was neither pointers, pixels nor text. At Good, over the first half:
+Sorting the first refresh's bytes by kind showed a fifth in the disk, nearly all of it new files, and more in memory that was neither pointers, pixels nor text. At Good, over the first half:
 
 | Way | MB |
 |---|---|
@@ -47,7 +47,7 @@ Sorting the first refresh's bytes by kind showed a fifth in the disk, nearly all
 | Memory before the disk | 139.9 |
 | Both of those | 139.9 |
 
-Diffs of blocks gain nothing: 47 of 1,469 blocks resembled their old version, and they were the file system's own, which compress to little anyway. Over the whole day, with disk splices, both ways came to 249.8 MB.
+Diffs of blocks gain nothing: 47 of 1,469 blocks resembled their old version, and those came to 2 kB. Over the whole day, with disk splices, both ways came to 249.8 MB.
 They would need a shadow of the overlay, so they were not built. `-disk-diffs` measures them on another recording, such as one of a database.
 
 The waste was elsewhere. A download lies on disk, in the page cache, and at odd offsets in socket and program buffers. The cached copy went as a reference to the disk, so nothing indexed it, and the buffers went again in full.
