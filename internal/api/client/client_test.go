@@ -100,6 +100,27 @@ func TestACallMovesOnFromASilentNode(t *testing.T) {
 	}
 }
 
+func TestASilentSiteIsWaitedForOnceAndNotNodeByNode(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewCluster(t)
+	for _, node := range []cluster.Node{"a/n1", "a/n2", "a/n3", "b/n1"} {
+		c.Add(node, &named{name: string(node)})
+	}
+	var waitedOut atomic.Int32
+	api := client.New(c.Settings, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == c.Settings.API[3] {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			waitedOut.Add(1)
+		}
+		return nil, ctx.Err()
+	}))
+	require.Equal(t, "b/n1", answerer(t, api))
+	require.Equal(t, "b/n1", answerer(t, api))
+	require.EqualValues(t, 1, waitedOut.Load())
+}
+
 func TestOnlyUnavailableIsRepeatedAndNotForEver(t *testing.T) {
 	c := apitest.NewCluster(t)
 	c.Add("a/n1", &named{name: "n1", failures: 3})

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -28,6 +29,9 @@ const (
 	pingAfter   = time.Second
 	pingTimeout = 4 * time.Second
 )
+
+// nextAfter spaces the dials to other nodes, once one has been silent.
+const nextAfter = 150 * time.Millisecond
 
 // keepIdle is short because an idle connection is pinged too, and a call about the whole cluster leaves one to every site.
 const keepIdle = 10 * time.Second
@@ -101,6 +105,28 @@ func (t *Transport) ranked(addresses []string) []string {
 	return slices.SortedStableFunc(slices.Values(addresses), func(a, b string) int { return t.failed[a].Compare(t.failed[b]) })
 }
 
+// skipSilent returns the addresses from the first that takes a connection, or else only the last.
+// Where one node is silent its whole site may be, so they are dialled side by side and not waited for in turn.
+func (t *Transport) skipSilent(ctx context.Context, addresses []string) []string {
+	if len(addresses) < 2 {
+		return addresses
+	}
+	race := parallel.Race[string, string]{Stagger: nextAfter, Discard: func(string) {}, Try: func(ctx context.Context, address string, _ func()) (string, error) {
+		return address, t.identify(ctx, address).err
+	}}
+	first, err := race.Run(ctx, addresses)
+	skipped := len(addresses) - 1
+	if err == nil {
+		skipped = slices.Index(addresses, first)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, address := range addresses[:skipped] {
+		t.failed[address] = time.Now()
+	}
+	return addresses[skipped:]
+}
+
 // blame turns a failure to talk to address into UNAVAILABLE, unless the caller had given up.
 func (t *Transport) blame(ctx context.Context, address string, err error) error {
 	if ctx.Err() != nil {
@@ -136,7 +162,8 @@ type route struct {
 func (r route) Do(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	var errs []error
-	for _, address := range r.transport.ranked(r.addresses) {
+	for left := r.transport.ranked(r.addresses); len(left) > 0; {
+		address := left[0]
 		body := &heldBody{ReadCloser: request.Body}
 		attempt := request.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			GotConn: func(httptrace.GotConnInfo) { body.connected.Store(true) },
@@ -152,7 +179,9 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 			request.Body.Close()
 			return nil, blamed
 		}
-		errs = append(errs, err)
+		if errs, left = append(errs, err), left[1:]; errors.Is(err, context.DeadlineExceeded) {
+			left = r.transport.skipSilent(ctx, left)
+		}
 	}
 	request.Body.Close()
 	return nil, unreachable(errs)
