@@ -51,9 +51,28 @@ What went wrong on the way:
 - The median round trip called two busy 2-core machines' ports slow while twenty desktops arrived. It is now the lower quartile.
 - A leader with a lossy port kept handing over to a node that had just died. Raft drops proposals during a handover, so the death was never recorded. A run of 12,000 seeds found it. Drains had the same fault.
 - I first had the ledger choose a new keeper for each pending move when a node began to ail. But a copy ahead that turns into a move is not marked as one there, and one such move took 14 s and six pauses. Now the receiver ends any session once another node would be chosen.
+- A keeper that is three times slower than its peers can fail every attempt and never stand out. After a failed attempt, twice is enough.
 - A standby's memory is a cache, but its syncs held up the sender and the receiver alike. They are skipped while the disk is slow.
 - The lab let a held sync run its 5 s after the fault had ended. The next fault then made two slow disks, and one freeze lasted 2 s. That is what two slow disks do cost, and `docs/guarantees.md` says so.
 
 ## The fault in the lab
 
 A hook in the daemon would have missed any sync that went round it, and two did: making a folder, and publishing a layer. A seccomp filter holds the system calls themselves, needs no root, and leaves the product alone.
+
+## Results
+
+sick-disks.toml, each seed on its own 8-core machine.
+
+| Build | Violations | Move p99, seeds 1, 2, 3 |
+|---|---|---|
+| With only the lab's fault (7709e90), seed 1 | 101 | Two moves were refused |
+| Any two replicas, and ailments | 0 | 13.5, 3.5, 3.3 s |
+| The same, with the new sender | 0 | 2.9, 3.4, 3.3 s |
+| Any session leaves an ailing keeper, and the fault ends when it should (b37e7d2) | 0 | 0.84, 0.71, 0.85 s |
+
+faults.toml met its goals on the three seeds at b37e7d2. In the build before, seed 3 had one wait of 0.67 s, at a site whose three nodes were repairing a layer. Each flushed the whole file at its end.
+Layers are now synced as they are written. I did not prove that this was the cause.
+
+The same desktops then ran on seven 2-core machines, with an eighth for `lab drive`, and the faults were real. `docs/performance.md` has the figures. One finding there was not the product's:
+the machine whose port had 150 ms of delay also reported to the lab through it, so when the delay ended the lab's idea of its clock was off by as much, and it reported two overlaps of 86 and 132 ms. One of those stops was stamped 148 ms after the lab had received it.
+Each set-up also had waits of up to 1.1 s while all 34 desktops filled their disks through the machines' tunnels, with no fault.

@@ -31,6 +31,10 @@ const (
 	// A node stands out if a reading is past its limit, and so many times its partners' median.
 	standsOut = 4
 
+	// Less will do for a while after the node has had a part in a failed cutover.
+	standsOutInDoubt = 2
+	doubtFor         = 10 * time.Second
+
 	// A reading that partners share is an ailment only at so many times its limit.
 	severe = 2.5
 
@@ -99,17 +103,22 @@ type judge struct {
 	evidence    *history // for it
 	began, seen clock.Time
 	probation   time.Duration
+	doubted     clock.Time // until
 }
 
 // weigh is called once a tick.
 func (j *judge) weigh(now clock.Time, mine Vitals, partners []Vitals) ledger.Ailment {
+	times := float64(standsOut)
+	if now < j.doubted {
+		times = standsOutInDoubt
+	}
 	for i, s := range signs {
 		var theirs []float64
 		for _, v := range partners {
 			theirs = append(theirs, s.reading(v))
 		}
 		reading := s.reading(mine)
-		j.own[i].add(reading > 1 && len(theirs) > 0 && reading > standsOut*quantile(theirs, 0.5))
+		j.own[i].add(reading > 1 && len(theirs) > 0 && reading > times*quantile(theirs, 0.5))
 		j.shared[i].add(reading > severe && !j.own[i].now())
 	}
 	switch {

@@ -102,6 +102,9 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 	}
 }
 
+// Doubt says that an attempt failed in which the node was a replica. If it is any worse than its partners, it is the likely cause.
+func (m *Monitor) Doubt() { m.judge.doubted = m.cfg.Loop.Now().Add(doubtFor) }
+
 func (m *Monitor) tick() {
 	now := m.cfg.Loop.Now()
 	m.late = append(m.late[1:], now.Sub(m.due))

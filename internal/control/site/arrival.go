@@ -134,7 +134,9 @@ func (d *desktop) sealed() bool {
 func (d *desktop) syncArrival() {
 	a, self := d.record.Attempt, d.cfg.Self
 	if v := d.arrival; v != nil && d.record.Closed(v.epoch) {
-		d.arrival = nil
+		if d.arrival = nil; d.record.Epoch != v.epoch {
+			d.vitals.monitor.Doubt()
+		}
 		v.settle()
 	}
 	if !a.Inbound() || !slices.Contains(ledger.NodesOf(a.Replicas), self.Node) {

@@ -61,6 +61,22 @@ func TestADiskThatSlowsInACutoverCostsOneAttemptAtMost(t *testing.T) {
 	}
 }
 
+func TestAKeeperThatIsOnlySomewhatSlowerIsPassedOverOnceAnAttemptHasFailed(t *testing.T) {
+	play(t, func(s stage) {
+		s.slowSyncs = 0
+		for name, ms := range map[cluster.Node]time.Duration{"b/1": 140, "b/2": 40, "b/3": 40} {
+			s.node(name).diskDelay = ms * time.Millisecond
+		}
+		s.run(soon)
+		require.False(s, s.node("b/2").daemon.agent.State().Ailing("b/1"))
+		s.d.move("b")
+		require.NotEqual(s, s.node("b/1"), s.runsOn("b", 2*soon))
+		for _, n := range s.site("b") {
+			n.diskDelay = 0
+		}
+	})
+}
+
 // aheadOfItsDisk has the host acknowledge writes that are on its peers' disks alone, and then write no more.
 func (s stage) aheadOfItsDisk() (host *node, slow *fault) {
 	host = s.node("a/1")
