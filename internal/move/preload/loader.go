@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
@@ -17,6 +19,11 @@ import (
 )
 
 const loadChunk = 256 // pages
+
+// loads bounds the first passes under way. Each can use every spare core, so more at once would only make all of them
+// end late, while their senders go on with rounds. The second place keeps a large memory from holding up the others.
+// The cores are the process's, and so is this.
+var loads = semaphore.NewWeighted(2)
 
 // A Loader puts a standby's memory into a held process, while steps go on changing the standby. A nil one has not begun.
 // It has one owner at a time: a Cache, or a receiver's session.
@@ -43,6 +50,11 @@ func NewLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Mem
 			return err
 		}
 		took.Lap("create")
+		if err := loads.Acquire(l.ctx, 1); err != nil {
+			return err
+		}
+		defer loads.Release(1)
+		took.Lap("wait")
 		if err := l.catchUp(from); err != nil {
 			return err
 		}
