@@ -34,6 +34,9 @@ const (
 	pushBytes     = 64 << 20
 	leastPushWait = 5 * time.Second
 
+	// While bulk work is held to less than a core, moves need what there is. Pushes then wait, but no longer than this.
+	mostPutOff = 30 * time.Second
+
 	// recheckAfter is how soon a leader finds that the heir has lost an unchanged copy, if that did not restart.
 	recheckAfter = time.Hour
 )
@@ -101,10 +104,14 @@ func (s *Shelf) mend(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	places, starts := make(chan struct{}, mostMending), pace.NewGate(mendingWork)
-	for rest(ctx, s.replans) {
+	for calm := time.Now(); rest(ctx, s.replans); {
+		if pace.Share() >= 1 {
+			calm = time.Now()
+		}
+		putOff := pace.Share() < 1 && time.Since(calm) < mostPutOff
 		for _, sl := range s.all() {
 			places <- struct{}{}
-			work := s.workFor(sl.status())
+			work := s.workFor(sl.status(), putOff)
 			if work == nil || ctx.Err() != nil {
 				<-places
 				continue
@@ -127,7 +134,7 @@ func (s *Shelf) mend(ctx context.Context) {
 }
 
 // workFor returns a copy's next step, or nil.
-func (s *Shelf) workFor(st status) func(context.Context, *slot) error {
+func (s *Shelf) workFor(st status, putOff bool) func(context.Context, *slot) error {
 	switch {
 	case st.busy || time.Now().Before(st.retry):
 	case st.duty == leading && !st.gathered:
@@ -137,7 +144,7 @@ func (s *Shelf) workFor(st status) func(context.Context, *slot) error {
 				return ctx.Err()
 			})
 		}
-	case st.duty == leading && st.pushDue():
+	case st.duty == leading && st.pushDue() && (!putOff || st.draining):
 		return s.push
 	case st.duty == leaving && st.id != "" && !st.obsolete() && st.host != "":
 		return s.handOver
