@@ -42,7 +42,7 @@ func TestAMoveInsideASite(t *testing.T) {
 			move(d, node)
 			hops++
 		}
-		require.Equal(t, node, d.host())
+		w.eventually(func(c *assert.CollectT) { assert.Equal(c, node, d.host()) }) // its own word may come after the API's
 		require.Len(t, d.show().GetReplicas(), 3)
 		disk.scribble()
 		w.must("move", "bob", string(node))
