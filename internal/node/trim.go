@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	// A daemon that allocates so much in a second, as under heavy disk writes, gets more room between collections.
 	busyAbove = 32 << 20
 	busyRoom  = 128 << 20
+
+	// So does one whose bulk work has less than this share. A collection takes several hundred milliseconds on a
+	// machine that is short of cores, and holds up whatever allocates meanwhile.
+	calmShare = 64
 
 	trimEvery = 10 * time.Second
 	trimAbove = 32 << 20
@@ -42,11 +47,13 @@ func trimMemory(ctx context.Context, moving func() bool) error {
 		if moving() {
 			moved = time.Now()
 		}
-		was := growth
-		if growth = growthTrimmed; time.Since(moved) < quietFor || heap[0].Value.Uint64()+heap[1].Value.Uint64() < trimAbove {
+		was, roomy := growth, 100*int(busyRoom/max(heap[3].Value.Uint64(), trimAbove))
+		if growth = growthTrimmed; pace.Share() < calmShare {
+			moved, growth = time.Now(), max(growthUsual, roomy)
+		} else if time.Since(moved) < quietFor || heap[0].Value.Uint64()+heap[1].Value.Uint64() < trimAbove {
 			growth = growthUsual
 		} else if heap[2].Value.Uint64()-allocated > busyAbove {
-			growth = max(growth, int(100*busyRoom/max(heap[3].Value.Uint64(), trimAbove)))
+			growth = max(growth, roomy)
 		}
 		allocated = heap[2].Value.Uint64()
 		if growth != was { // setting it stops the world
