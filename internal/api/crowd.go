@@ -14,6 +14,11 @@ const (
 	// callWork is about what a call costs, with the entry in the ledger that it may lead to.
 	callWork = 1500 * time.Microsecond
 
+	// A request or hint makes work for every node of two sites, after the call that would show it has ended. So even a calm node
+	// takes them at this rate, which is far more than it can carry out. One that would wait longer than longestTurn does not wait.
+	movesEachSecond, movesAtOnce = 50, 32
+	longestTurn                  = 5 * time.Second
+
 	// A node that has lost its lease turns away this many calls a second at once, so that their clients try another.
 	promptRefusals = 50
 
@@ -28,12 +33,22 @@ const (
 // A crowd bounds what a node spends on its clients, however many they are.
 type crowd struct {
 	calls    *pace.Gate
+	moves    *rate.Limiter
 	refusals *rate.Limiter
 	watches  atomic.Int64
 }
 
 func newCrowd() *crowd {
-	return &crowd{calls: pace.NewGate(callWork), refusals: rate.NewLimiter(promptRefusals, promptRefusals)}
+	return &crowd{
+		calls: pace.NewGate(callWork), moves: rate.NewLimiter(movesEachSecond, movesAtOnce), refusals: rate.NewLimiter(promptRefusals, promptRefusals),
+	}
+}
+
+// awaitMove waits for the turn of a request for a move, or of a hint.
+func (c *crowd) awaitMove(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, longestTurn)
+	defer cancel()
+	_ = c.moves.Wait(ctx)
 }
 
 // admit waits for a call's turn, and returns the error of fit, which says why the node can serve no call.

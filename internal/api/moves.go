@@ -28,6 +28,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 	if err != nil {
 		return nil, err
 	}
+	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.RequestMove, q, func() (*apiv1.RequestMoveResponse, error) {
 		record := s.Site.Record(q.GetName())
 		if err := errIfAnother(q, record); err != nil {

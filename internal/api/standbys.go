@@ -133,6 +133,7 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	if err != nil {
 		return nil, err
 	}
+	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
 		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id})
 	})
