@@ -188,6 +188,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.maintainer.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
+	g.Go(func() error { return pace.Narrow(ctx) })
 	g.Go(func() error {
 		return trimMemory(ctx, func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })
 	})

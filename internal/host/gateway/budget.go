@@ -56,7 +56,7 @@ func (b *budget) advise(now time.Time, desktop string, size int, uplink int64) i
 		return 0
 	}
 	s.advised = now
-	rate := int64(math.Ceil(share * perCore * float64(runtime.GOMAXPROCS(0)) / float64(len(b.streams))))
+	rate := int64(math.Ceil(share * perCore * float64(runtime.NumCPU()) / float64(len(b.streams))))
 	if uplink > 0 {
 		return min(rate, uplink)
 	}

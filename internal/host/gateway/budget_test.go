@@ -18,7 +18,7 @@ func TestScreensShareABudgetOnlyWhileCoresAreShort(t *testing.T) {
 	require.EqualValues(t, 777, b.advise(now, "d0", frame, 777))
 
 	share = 0.25
-	whole := share * perCore * float64(runtime.GOMAXPROCS(0))
+	whole := share * perCore * float64(runtime.NumCPU())
 	for i := range screens {
 		b.advise(now, fmt.Sprint("d", i), frame, 0)
 	}
