@@ -17,18 +17,21 @@ type Gate struct {
 	work  time.Duration
 	turn  chan struct{}
 	limit *rate.Limiter
+	last  time.Time // the latest start; it belongs to whoever has the turn
 }
 
 // NewGate returns a gate for work that counts as a piece of the given length.
 func NewGate(work time.Duration) *Gate {
-	return &Gate{&process, work, make(chan struct{}, 1), rate.NewLimiter(rate.Inf, 0)}
+	return &Gate{pacer: &process, work: work, turn: make(chan struct{}, 1), limit: rate.NewLimiter(rate.Inf, 0)}
 }
 
 // NewSteadyGate returns a gate that also holds a calm process to one piece at a time, after the first few.
 // It is for work that all of a node's desktops can be given in one instant, which would all have started before any signal showed it.
 func NewSteadyGate(work time.Duration) *Gate {
 	const atOnce = 8
-	return &Gate{&process, work, make(chan struct{}, 1), rate.NewLimiter(rate.Every(work), atOnce)}
+	g := NewGate(work)
+	g.limit = rate.NewLimiter(rate.Every(work), atOnce)
+	return g
 }
 
 // Wait returns when it is the caller's turn to start, or ctx has ended. Callers go in the order that they came.
@@ -36,10 +39,11 @@ func (g *Gate) Wait(ctx context.Context) {
 	select {
 	case g.turn <- struct{}{}:
 		runtime.Gosched() // so that a crowd does not get ahead of what is already running
-		if rest := g.pacer.restAfter(g.work); rest > 0 {
+		if rest := g.pacer.restAfter(g.work) - time.Since(g.last); rest > 0 {
 			_ = clock.Sleep(ctx, rest)
 		}
 		_ = g.limit.Wait(ctx)
+		g.last = time.Now()
 		<-g.turn
 	case <-ctx.Done():
 	}

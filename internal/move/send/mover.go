@@ -28,6 +28,9 @@ import (
 // sizingWork is about what it takes to size a move whose desktop has been scanned before.
 const sizingWork = 10 * time.Millisecond
 
+// sessionWork is about what the smallest move costs all the nodes that take part in it.
+const sessionWork = 250 * time.Millisecond
+
 const inquiriesEachSecond, inquiriesAtOnce = 0.5, 4
 
 // A Mover carries out the moves of the desktops that its node hosts, and copies them ahead to where they are likely to go.
@@ -41,6 +44,7 @@ type Mover struct {
 	early   chan struct{} // held by the moves that have opened a session before their turn
 	sizing  *pace.Gate    // before a move that has no session looks at its desktop
 	looking *pace.Gate    // and before a copy ahead does, so that no move waits behind those
+	opening *pace.Gate    // before a move opens its session
 
 	sessions atomic.Int64 // open, or being opened
 
@@ -75,7 +79,8 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Mover{
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
-		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
+		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), opening: pace.NewGate(sessionWork),
+		inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
 		desktops: map[string]*desktop{}, origins: map[string]origin{},
 	}
 }

@@ -120,6 +120,9 @@ func (t *transfer) connect(ctx context.Context, load bool) (exact bool, err erro
 			s.mover.sessions.Add(-1)
 		}
 	}()
+	if t.goal.move != "" {
+		s.mover.opening.Wait(ctx)
+	}
 	if err := t.announce(ctx); err != nil {
 		return false, err
 	}
