@@ -4,7 +4,7 @@
 The goal was 30% off the same pages, in Go libraries.
 
 **The recording.** The old scripts reread the image, so the recorder got a `day` that downloads all that it uses. One day of 24 minutes was recorded, in 4 GiB. Two of two hours did not fit the time.
-Its documents lacked an XML declaration, so Writer opened them as plain text, and a dialog stopped each from being saved. That is mended, and was found only by looking at the last screen.
+Its documents lacked an XML declaration, so Writer opened them as plain text, and a dialog stopped each from being saved. That is mended, and was found only by looking at the last screen. A second day of 6 minutes, recorded after that, saves them.
 It is a hard day: refreshed every 2 minutes, the last release's Good sends 281 MB, every 8 minutes 200 MB, and once at the end 107 MB. So even with nothing repeated, most of what changes in two minutes changes again.
 
 ## Coders
