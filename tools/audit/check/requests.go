@@ -55,7 +55,7 @@ func (t *trial) commands() {
 				byID[c.ID], t.requests = r, append(t.requests, r)
 			}
 			t.hear(r, *c.Move, c.To)
-			r.watched = r.watched || c.Verb == history.Watch
+			r.watched = r.watched || c.Verb == history.Watch && len(t.drainsIn(c.Span)) == 0 // only the latest move keeps its checksums
 		case !c.Granted() && !t.mayRefuse(c.Err, c.Span):
 			t.violate(history.Requests, c.From, "%s %s %s through %s was refused: %s%s", c.Verb, c.ID, c.Place, c.Via, c.Err, t.describe(c.Span))
 		}

@@ -19,9 +19,10 @@ const (
 	diskBytes = 16 << 20
 	writers   = 4 // of the small cells
 
-	// sessionLength is how long one `disk serve` lasts. A new one runs on the desktop's host, where it would
-	// hear a stale owner's acknowledgement. An old one goes through a former host.
+	// A new `disk serve` runs on the desktop's host, where it would hear a stale owner's acknowledgement. Most end when the
+	// desktop leaves that host. One in stayEvery goes on through its former host, for the whole sessionLength.
 	sessionLength = 15 * time.Second
+	stayEvery     = 12
 )
 
 var baseImage = sync.OnceValue(func() []byte { return noise(diskBytes, "base") })
@@ -94,6 +95,13 @@ func (c *diskClient) scribble(ctx context.Context) {
 	defer cancel()
 	var all sync.WaitGroup
 	defer all.Wait()
+	all.Go(func() {
+		for c.sessions%stayEvery != 0 && rig.Rest(ctx, 100*time.Millisecond) {
+			if host, _ := c.Watcher.Where(c.Name); host != c.via {
+				cancel()
+			}
+		}
+	})
 	workers := 0
 	repeat := func(step func(*rand.Rand)) {
 		workers++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/tools/audit/history"
@@ -17,6 +18,7 @@ type operator struct {
 	draw     *rand.Rand
 	requests []request // that were taken
 	made     int
+	shown    []history.Move // at the last look
 }
 
 type request struct{ id, place string }
@@ -29,7 +31,7 @@ func (o *operator) act(ctx context.Context) {
 		return
 	}
 	o.requests = append(o.requests, r)
-	switch earlier := rig.Pick(o.draw, o.requests[max(len(o.requests)-history.Remembered, 0):]); o.draw.IntN(4) {
+	switch earlier := rig.Pick(o.draw, o.remembered()); o.draw.IntN(4) {
 	case 0:
 		o.request(ctx, history.Repeat, earlier)
 	case 1:
@@ -47,6 +49,18 @@ func (o *operator) act(ctx context.Context) {
 	}
 	o.show(ctx)
 	rig.Rest(ctx, rig.UpTo(o.draw, time.Second))
+}
+
+// remembered returns the requests that the cluster must still know. Drains' moves count among the latest
+// too, and since the last look at the desktop there may have been one before the newest request and one after.
+func (o *operator) remembered() []request {
+	count := 1
+	for _, m := range o.shown[max(len(o.shown)-(history.Remembered-3), 0):] {
+		if strings.HasPrefix(m.ID, o.Name) {
+			count++
+		}
+	}
+	return o.requests[max(len(o.requests)-count, 0):]
 }
 
 // choosePlace draws a site, which it may hint at first, or else a node of the desktop's own site.
@@ -86,7 +100,9 @@ func (o *operator) watch(ctx context.Context, r request) {
 }
 
 func (o *operator) show(ctx context.Context) {
-	o.run(ctx, history.Show, request{}, "desktop", "show", o.Name, "--json")
+	if c := o.run(ctx, history.Show, request{}, "desktop", "show", o.Name, "--json"); c.Shown != nil {
+		o.shown = c.Shown.Moves
+	}
 }
 
 func (o *operator) run(ctx context.Context, verb history.Verb, r request, args ...string) history.Command {

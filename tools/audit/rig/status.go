@@ -26,11 +26,8 @@ func (c *Cluster) status(ctx context.Context, node string) (siteStatus, error) {
 	return answer.Sites[0], err
 }
 
-// awaitAlarm wants the site of a sick node to name it in time. It waits for no node of the last release to do so.
+// awaitAlarm wants the site of a sick node to name it in time.
 func (c *Cluster) awaitAlarm(ctx context.Context, f history.Fault) {
-	if len(c.OldNodes()) > 0 {
-		return
-	}
 	peers := slices.DeleteFunc(c.Nodes(history.Site(f.Target)), f.Strikes)
 	for Rest(ctx, 500*time.Millisecond) {
 		s, err := c.status(ctx, peers[0])
