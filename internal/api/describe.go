@@ -65,7 +65,8 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	d := &apiv1.Desktop{
 		Name: v.Name, State: v.state(), Site: string(v.Site), Host: string(v.Host.Node), Epoch: uint64(v.Epoch), Replicas: v.replicas(),
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
-		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work), Deletion: describeDeletion(v.Deletion),
+		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
+		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
 		PoweredOff: v.PoweredOff,
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
@@ -77,8 +78,8 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 	for _, t := range v.Tokens {
 		d.Tokens = append(d.Tokens, v.describeToken(t))
 	}
-	for _, prospect := range v.Prospects(time.Now()) {
-		d.LikelySites = append(d.LikelySites, string(prospect.Site))
+	for _, site := range v.likelySites() {
+		d.LikelySites = append(d.LikelySites, string(site))
 	}
 	moves := v.LatestMoves()
 	for i := range moves {

@@ -59,6 +59,9 @@ type Config struct {
 	// DueWithin is how soon after its request a move must arrive to be on time.
 	DueWithin time.Duration
 
+	// Scale speeds up the user's day, in the lab.
+	Scale policy.Scale
+
 	// Monitor serves the node's metrics and health.
 	Monitor http.Handler
 

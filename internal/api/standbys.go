@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -17,6 +20,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // ListStandbys has the desktop's host say how far behind each copy is. Each keeper is asked what it holds,
@@ -37,7 +41,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 		if v.Pin != nil {
 			pinned = fmt.Errorf("it %w", ledger.ErrPinned)
 		}
-		sought := soughtSites(v.Desktop)
+		sought := soughtSites(v)
 		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
@@ -113,14 +117,11 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 }
 
 // soughtSites returns the other sites to which a resident's host has reason to copy it.
-func soughtSites(d *ledger.Desktop) (sites []cluster.Site) {
+func soughtSites(d view) []cluster.Site {
 	if m := d.Pending(); m != nil {
 		return slices.DeleteFunc([]cluster.Site{m.To}, func(site cluster.Site) bool { return site == d.Site })
 	}
-	for _, p := range d.Prospects(time.Now()) {
-		sites = append(sites, p.Site)
-	}
-	return sites
+	return d.likelySites()
 }
 
 // standbySites returns the other sites to which a resident has been copied.
@@ -135,7 +136,7 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	}
 	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
-		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id})
+		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id, Passing: q.GetPassing()})
 	})
 }
 
@@ -148,8 +149,32 @@ func (s *server) SetCommute(ctx context.Context, q *apiv1.SetCommuteRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	leavesHome, errHome := parseTimeOfDay(q.GetLeavesHome())
+	leavesWork, errWork := parseTimeOfDay(q.GetLeavesWork())
+	if err := errors.Join(errHome, errWork); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	return atDesktop(ctx, s, peer.SetCommute, q, func() (*apiv1.SetCommuteResponse, error) {
-		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work}}
+		c := ledger.SetCommute{Name: q.GetName(), Commute: ledger.Commute{Home: home, Work: work, LeavesHome: leavesHome, LeavesWork: leavesWork}}
 		return &apiv1.SetCommuteResponse{}, s.change(ctx, q, c)
 	})
+}
+
+// parseTimeOfDay returns a time as a ledger.Commute has it, in which midnight is a whole day.
+func parseTimeOfDay(sinceMidnight *durationpb.Duration) (policy.DayTime, error) {
+	t := policy.DayTime(sinceMidnight.AsDuration())
+	if t < 0 || t >= policy.Day {
+		return 0, fmt.Errorf("%v after midnight is not a time of day", sinceMidnight.AsDuration())
+	}
+	if sinceMidnight != nil && t == 0 {
+		return policy.Day, nil
+	}
+	return t, nil
+}
+
+func describeTimeOfDay(t policy.DayTime) *durationpb.Duration {
+	if t == 0 {
+		return nil
+	}
+	return durationpb.New(time.Duration(t % policy.Day))
 }

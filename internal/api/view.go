@@ -1,14 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/move/send"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // verdictWithin outlasts a freeze, and the way back of its verdict.
@@ -20,10 +23,19 @@ type view struct {
 	hostLive bool
 	hosting  site.Hosting  // empty unless this node owns the desktop
 	due      time.Duration // see Config.DueWithin
+	scale    policy.Scale
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), s.Site.Agent.Hosting(d.Name), s.DueWithin}
+	return view{d, state.Live(d.Host), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
+}
+
+// likelySites returns where the desktop is copied ahead to, unless it is being moved.
+func (v view) likelySites() (sites []cluster.Site) {
+	for _, p := range v.Routine().Prospects(time.Now(), cmp.Or(v.scale, 1), v.due) {
+		sites = append(sites, p.Site)
+	}
+	return sites
 }
 
 // view describes a desktop that this node answers for, and that has not been deleted.

@@ -21,7 +21,8 @@ func newDesktopBulkCommand() *cobra.Command {
 		Long: `Create the desktops that a CSV file lists, each at its home site, and keep each copied ahead between home and work.
 
 The columns are name, home and work, and optionally user, image, memory, guest and cpus. The flags fill empty cells.
-Nothing is changed unless the whole file is right. A desktop that exists only has its sites brought up to date,
+The columns "leaves home" and "leaves work" may give a user's usual times, in this machine's time zone.
+Nothing is changed unless the whole file is right. A desktop that exists only has its sites and times brought up to date,
 so the command may be run again. 'desktop ready' shows how far the copying has come.`,
 		Example: `  printf 'name,home,work,user\nalice,harbor,downtown,alice\n' > starters.csv
   driftdesk desktop bulk-create starters.csv --image debian`,

@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -157,11 +161,25 @@ const (
 	unchanged = "unchanged"
 )
 
+// commute takes the row's times in this machine's zone. An empty cell leaves a time as it is.
+func (s step) commute() *apiv1.SetCommuteRequest {
+	leaves := func(t sheet.TimeOfDay, was *durationpb.Duration) *durationpb.Duration {
+		if !t.Known {
+			return was
+		}
+		return durationpb.New(t.SinceMidnightUTC(time.Now()))
+	}
+	return &apiv1.SetCommuteRequest{
+		Name: s.Name, HomeSite: s.Home, WorkSite: s.Work,
+		LeavesHome: leaves(s.LeavesHome, s.existing.GetLeavesHome()), LeavesWork: leaves(s.LeavesWork, s.existing.GetLeavesWork()),
+	}
+}
+
 func (s step) effect() string {
-	switch d := s.existing; {
+	switch d, c := s.existing, s.commute(); {
 	case d == nil:
 		return created
-	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work:
+	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
 		return updated
 	}
 	return unchanged
@@ -180,7 +198,7 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 		_, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User})
 	}
 	if err == nil {
-		_, err = api.SetCommute(ctx, &apiv1.SetCommuteRequest{Name: s.Name, HomeSite: s.Home, WorkSite: s.Work})
+		_, err = api.SetCommute(ctx, s.commute())
 	}
 	return err
 }

@@ -178,6 +178,7 @@ func (n *node) run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.mail.transport.Run(ctx) })
 	g.Go(func() error { return n.mail.members.Run(ctx) })
+	g.Go(func() error { return n.mover.Run(ctx) })
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
@@ -206,7 +207,7 @@ func (n *node) run(ctx context.Context) error {
 		return api.Serve(ctx, clients, api.Config{
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, BesideOlder: n.mail.transport.AnyOlder, Log: n.log,
 			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
-			Monitor: monitor, DueWithin: n.cfg.DueWithin(), KeepDeleted: time.Duration(n.cfg.KeepDeleted),
+			Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
 		})
 	})
@@ -307,5 +308,8 @@ func (n *node) erase(e ledger.Erasure) error {
 
 func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {
 	set := n.site.Agent.Uplink()
-	return n.site.Agent.Leader(), policy.Uplink{Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead}
+	return n.site.Agent.Leader(), policy.Uplink{
+		Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead,
+		OnTime: n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
+	}
 }

@@ -28,7 +28,7 @@ func (c *Checkpoints) Due(now time.Time, blocks int) bool {
 
 // Need returns what to ask for. Every other copy ahead is worth more.
 func (*Checkpoints) Need(blocks int) Need {
-	return Need{Class: AheadClass, Bytes: int64(blocks) * page.Size, Session: true}
+	return Need{Class: AheadClass, Bytes: int64(blocks) * page.Size, Session: true, Spare: true}
 }
 
 // Granted says that the link has been given for one. If it comes to nothing, the next waits as long again.

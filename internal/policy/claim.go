@@ -69,8 +69,8 @@ func (c *Claim) Redirect(to cluster.Node) { c.to, c.news = to, c.news || to != c
 // Want says what the flow has to send, counting from now, and since when it has been waiting to.
 func (c *Claim) Want(now clock.Time, need Need, since clock.Time) {
 	was := c.told
-	c.news = c.news || c.need == nil || need.Class != was.Class || need.Class == UserClass || need.Bytes > 2*was.Bytes ||
-		c.Status(now).Rate == 0 && (2*need.Bytes < was.Bytes || apart(need.Worth, was.Worth))
+	c.news = c.news || c.need == nil || need.Class != was.Class || need.Spare != was.Spare || need.Class == UserClass || need.Bytes > 2*was.Bytes ||
+		apart(need.Worth, was.Worth) || c.Status(now).Rate == 0 && 2*need.Bytes < was.Bytes
 	c.need, c.since = &need, since
 }
 

@@ -10,13 +10,17 @@ const (
 	// OnTime is how soon after its request a move should arrive, unless an operator says otherwise. A commute averages 28 minutes.
 	OnTime = 15 * Minute
 
-	hintLife = 12 * Hour
+	AnnouncedLife = Day
+	passingLife   = 30 * Minute
+	lateBy        = 3 * Hour
 )
 
 // Where a desktop goes next.
 const (
-	keptTrips = 12
-	keptHints = 4
+	keptTrips     = 32
+	passingChance = 0.3
+	weekdayWeight = 8
+	keptHints     = 4
 
 	// A desktop is copied ahead to this many sites at most, besides hints and its commute, and to none less likely than leastChance.
 	mostLearned, leastChance = 2, 0.2

@@ -13,12 +13,15 @@ const Mbit = 1e6 / 8
 type Uplink struct {
 	Rate      int64 // bytes a second that it may carry each way, headers included
 	CopyAhead bool
+
+	OnTime time.Duration // from a request until its move is late
+	Scale  Scale
 }
 
 // Goodput returns the most that flows are granted.
 func (u Uplink) Goodput() int64 { return goodput(u.Rate) }
 
-func goodput(rate int64) int64 { return max(rate*goodputPerMille/1000, 1) }
+func goodput(rate int64) int64 { return max(rate*int64(kGoodput)/1000, 1) }
 
 // A Class is a kind of traffic.
 type Class uint8
@@ -38,6 +41,12 @@ type Need struct {
 	Bytes int64   // on the link, before it is done
 	Floor int64   // bytes a second that it will go on needing once those are sent
 	Worth float64 // for a copy ahead: how much use each byte is likely to be
+
+	// Spare says that a copy ahead should go only if the link has nothing better to do.
+	Spare bool `cbor:",omitempty"`
+
+	// Screen is the bytes a second that a move's user takes of the same links, until it arrives.
+	Screen int64 `cbor:",omitempty"`
 
 	// Session says that the flow, once granted, opens a session that costs both its nodes work.
 	Session bool `cbor:",omitempty"`
@@ -73,7 +82,7 @@ type Demand struct {
 // sane reports whether the demand's figures can be shared out and added up.
 func (d Demand) sane() bool {
 	amount := func(n int64) bool { return n >= 0 && n < 1<<48 }
-	return amount(d.Bytes) && amount(d.Sent) && amount(d.Floor) && d.Limit >= 0 && d.Worth >= 0 && d.Waited >= 0 && d.Class < classes &&
+	return amount(d.Bytes) && amount(d.Sent) && amount(d.Floor) && amount(d.Screen) && d.Limit >= 0 && d.Worth >= 0 && d.Waited >= 0 && d.Class < classes &&
 		(d.Sample == nil || amount(d.Sample.Delivered))
 }
 

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -13,12 +14,12 @@ type Heat struct {
 }
 
 // Note takes the pages that a scan has found changed.
-func (h *Heat) Note(now time.Time, changed iter.Seq[page.Number]) {
+func (h *Heat) Note(now time.Time, scale Scale, changed iter.Seq[page.Number]) {
 	if h.pages == nil {
 		h.pages = map[page.Number]Warmth{}
 	}
 	for n := range changed {
-		h.pages[n] = h.pages[n].Changed(now)
+		h.pages[n] = h.pages[n].Changed(now, scale)
 	}
 }
 
@@ -27,14 +28,18 @@ func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
 
 // A Warmth is the history of one page. Its zero value has never been seen to change.
 type Warmth struct {
-	changed uint32 // in seconds
-	streak  uint8  // changes since the first, in different seconds and none long after the last
+	changed uint32  // in seconds
+	repeats float32 // as of then
+	streak  uint8   // changes since the first, in different seconds and none long after the last
 }
 
 func seconds(t time.Time) uint32 { return uint32(t.Unix()) }
 
 // Changed returns the history with one more change.
-func (w Warmth) Changed(now time.Time) Warmth {
+func (w Warmth) Changed(now time.Time, scale Scale) Warmth {
+	if w.changed != 0 && w.changed != seconds(now) {
+		w.repeats = float32(w.Repeats(now, scale) + 1)
+	}
 	switch gap := time.Duration(seconds(now)-w.changed) * time.Second; {
 	case gap > coolAfter:
 		w.streak = 0
@@ -43,6 +48,20 @@ func (w Warmth) Changed(now time.Time) Warmth {
 	}
 	w.changed = seconds(now)
 	return w
+}
+
+// Repeats counts the scans that have found the page changed again. Older ones count for less.
+func (w Warmth) Repeats(now time.Time, scale Scale) float64 {
+	if w.repeats == 0 {
+		return 0
+	}
+	return float64(w.repeats) * math.Exp(-float64(seconds(now)-w.changed)/scale.Clock(DayTime(kFade*float64(Hour))).Seconds())
+}
+
+// Faded returns what a repeat counts for, on average, among those spread evenly over a time.
+func Faded(over time.Duration, scale Scale) float64 {
+	x := max(over.Seconds()/scale.Clock(DayTime(kFade*float64(Hour))).Seconds(), 1e-9)
+	return -math.Expm1(-x) / x
 }
 
 // Hot reports whether the page is expected to change again soon: within 4^k seconds of the last change, after a streak of k.

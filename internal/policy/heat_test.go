@@ -16,7 +16,7 @@ var morning = time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)
 func changedAt(times ...time.Duration) *Heat {
 	h := new(Heat)
 	for _, at := range times {
-		h.Note(morning.Add(at), slices.Values([]page.Number{1}))
+		h.Note(morning.Add(at), 1, slices.Values([]page.Number{1}))
 	}
 	return h
 }

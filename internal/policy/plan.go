@@ -61,10 +61,18 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 
 func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
 
+func (p *plan) offerAll(flows []*entry) {
+	for _, e := range flows {
+		p.offer(e)
+	}
+}
+
 // offerAhead deals with copies ahead until the link is full.
 func (p *plan) offerAhead(flows []*entry) {
-	if p.place > 0 {
-		p.left = min(p.left, p.total/2) // room for the moves' last deltas, which come too suddenly to make way for
+	if p.place > 0 && len(flows) > 0 && kHalf > 1 {
+		held := max(p.left-int64(float64(p.total)/kHalf), 0) // room for the moves' last deltas, which come too suddenly to make way for
+		p.left -= held
+		defer func() { p.left += held }()
 	}
 	for _, e := range flows {
 		if p.full() || !p.uplink.CopyAhead {
@@ -111,8 +119,15 @@ func (p *plan) rateFor(e *entry) int64 {
 	}
 	// A flow that is counted as using little is offered little more, since others are offered the same room.
 	rate := min(p.left, max(2*e.use(), p.total/2))
+	if kTaper > 0 && e.Class == AheadClass {
+		return min(rate, max(p.total/mostLanes, int64(float64(e.Bytes)/kTaper)))
+	}
 	if e.short(p.total) {
-		rate = min(rate, max(p.total/p.lanes.of(e), 2*e.Floor))
+		var needed int64
+		if e.Class == MoveClass && e.rank.standing == timely {
+			needed = int64(kTightX * float64(e.Bytes) / max(e.slack.Seconds()-kTail, 0.05))
+		}
+		rate = min(rate, max(p.total/p.lanes.of(e), 2*e.Floor, needed))
 	}
 	return rate
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,10 +11,18 @@ import (
 
 // A Trip is a move between sites that arrived.
 type Trip struct {
+	_        struct{} `cbor:",toarray"`
 	From, To cluster.Site
 	Asked    time.Time
 	Took     time.Duration
 	Bytes    int64 // that the stay before it cost the link, with copying ahead
+}
+
+func (t *Trip) arrived() time.Time { return t.Asked.Add(t.Took) }
+
+// WithTrip returns the trips that are worth keeping, if so many later ones are kept elsewhere. It does not change the given ones.
+func WithTrip(trips []Trip, t Trip, later int) []Trip {
+	return append(slices.Clone(trips[max(len(trips)+1+later-keptTrips, 0):]), t)
 }
 
 // A Hint says that a desktop will probably be asked to move to a site.
@@ -24,52 +33,189 @@ type Hint struct {
 }
 
 // WithHint returns the latest few hints, one for each site. It does not change the given ones.
+// A site that its user passes never displaces one that an operator has announced.
 func WithHint(hints []Hint, h Hint) []Hint {
+	announced := func(old Hint) bool { return old.Site == h.Site && !old.Passing }
+	if h.Passing && slices.ContainsFunc(hints, announced) {
+		return hints
+	}
 	hints = append(slices.DeleteFunc(slices.Clone(hints), func(old Hint) bool { return old.Site == h.Site }), h)
-	return hints[max(len(hints)-keptHints, 0):]
+	if len(hints) > keptHints {
+		i := max(slices.IndexFunc(hints, func(h Hint) bool { return h.Passing }), 0)
+		hints = slices.Delete(hints, i, i+1)
+	}
+	return hints
+}
+
+// A Commute names the sites at which a desktop's user lives and works, which may be the same. Unlike a hint, it never runs out.
+type Commute struct {
+	Home, Work cluster.Site
+
+	// When the user usually leaves each, until trips have shown that: the time since midnight in UTC, from above zero to a Day. Zero if it is not known.
+	LeavesHome, LeavesWork DayTime `cbor:",omitempty"`
 }
 
 // A Routine is what is known of a desktop's comings and goings.
 type Routine struct {
-	Site  cluster.Site // where it is
-	Trips []Trip       // oldest first
-	Hints []Hint       // oldest first
-}
-
-// Arrived adds a trip.
-func (r *Routine) Arrived(t Trip) {
-	r.Site, r.Trips = t.To, append(r.Trips[max(len(r.Trips)-keptTrips+1, 0):], t)
-	r.Hints = slices.DeleteFunc(r.Hints, func(h Hint) bool { return h.Site == t.To })
+	Site    cluster.Site // where it is
+	Trips   []Trip       // oldest first
+	Hints   []Hint       // oldest first
+	Commute Commute
 }
 
 // A Prospect is a site to which a desktop may go next.
 type Prospect struct {
-	Site  cluster.Site
-	Worth float64
+	Site      cluster.Site
+	Chance    float64
+	Announced bool      // by an operator's hint
+	Leaves    time.Time // when the desktop is expected to
+
+	// What a stay here has usually cost the link, and how long it has lasted. They are zero if there has been none.
+	UsualBytes int64
+	UsualStay  time.Duration
+
+	Missed int // trips in a row that have been late
 }
 
-// Prospects returns where a desktop is likely to go next, the likeliest first. Each earlier trip out
-// of this site votes for where it led, recent ones the most, and the last trip votes for going back. Hints come before those.
-func (r *Routine) Prospects(now time.Time, scale Scale, _ time.Duration) (prospects []Prospect) {
-	votes, total, weight := map[cluster.Site]float64{}, 0.0, 1.0
+// Surprises reports whether a prospect differs enough from the last to look at the desktop at once.
+func (p Prospect) Surprises(last Prospect, now time.Time) bool {
+	return p.Announced != last.Announced || !p.Leaves.After(now) && last.Leaves.After(now)
+}
+
+// Prospects returns where a desktop is likely to go next: the sites that an operator has announced, and then the likeliest first.
+func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []Prospect {
+	precedents := r.precedents(now, scale)
+	like := Prospect{Leaves: r.leaves(now, scale, precedents)}
+	like.UsualBytes, like.UsualStay = r.usualStay()
+	for _, t := range slices.Backward(r.Trips) {
+		if t.Took <= onTime {
+			break
+		}
+		like.Missed++
+	}
+	var prospects []Prospect
+	at := func(site cluster.Site) *Prospect {
+		i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site == site })
+		if i < 0 {
+			like.Site = site
+			i, prospects = len(prospects), append(prospects, like)
+		}
+		return &prospects[i]
+	}
+	r.vote(precedents, func(site cluster.Site, chance float64) { at(site).Chance += chance })
+	slices.SortFunc(prospects, compareProspects)
+	prospects = slices.DeleteFunc(prospects[:min(len(prospects), mostLearned)], func(p Prospect) bool { return p.Chance < leastChance })
+	if r.Commute.Home != "" {
+		at(r.Commute.Home).Chance, at(r.Commute.Work).Chance = 1, 1
+	}
+	for _, h := range r.Hints {
+		switch age := now.Sub(h.Given); {
+		case !h.Passing && age < scale.Clock(AnnouncedLife):
+			p := at(h.Site)
+			p.Chance, p.Announced = 1, true
+		case h.Passing && age < scale.Clock(passingLife) && h.Given.After(r.since()):
+			p := at(h.Site)
+			p.Chance, p.Leaves = max(p.Chance, passingChance), now
+		}
+	}
+	slices.SortFunc(prospects, compareProspects)
+	return slices.DeleteFunc(prospects, func(p Prospect) bool { return p.Site == r.Site })
+}
+
+func compareProspects(a, b Prospect) int {
+	order := func(p Prospect) float64 {
+		if p.Announced {
+			return math.Inf(1)
+		}
+		return p.Chance
+	}
+	return cmp.Or(cmp.Compare(order(b), order(a)), cmp.Compare(a.Site, b.Site))
+}
+
+// since returns when the desktop arrived, or zero if it has never moved.
+func (r *Routine) since() time.Time {
+	if len(r.Trips) == 0 {
+		return time.Time{}
+	}
+	return r.Trips[len(r.Trips)-1].arrived()
+}
+
+// vote shares out the chances. Each earlier trip out of this site votes for where it led, recent ones
+// the most, the last trip votes for going back, and each precedent votes again with its weight.
+func (r *Routine) vote(precedents []precedent, add func(cluster.Site, float64)) {
+	votes, weight := slices.Clone(precedents), 1.0
 	for i, t := range slices.Backward(r.Trips) {
 		if i == len(r.Trips)-1 {
-			votes[t.From], total = goingBack, goingBack
+			votes = append(votes, precedent{to: t.From, weight: goingBack})
 		} else if t.From == r.Site {
-			votes[t.To], total, weight = votes[t.To]+weight, total+weight, weight*tripFading
+			votes, weight = append(votes, precedent{to: t.To, weight: weight}), weight*tripFading
 		}
 	}
-	for site, v := range votes {
-		if v/total >= leastChance {
-			prospects = append(prospects, Prospect{site, v / total})
+	total := weightOf(votes)
+	for _, v := range votes {
+		add(v.to, v.weight/total)
+	}
+}
+
+// A precedent is what the desktop did next, when it was here at this time on an earlier day.
+type precedent struct {
+	to     cluster.Site
+	after  time.Duration // negative if it had just left
+	weight float64
+}
+
+func weightOf(precedents []precedent) (total float64) {
+	for _, p := range precedents {
+		total += p.weight
+	}
+	return total
+}
+
+// precedents looks at the same time on each day of the last week, and on this day of the week before that.
+// That needs no time zone and no calendar: a weekend is whatever this user did a week ago.
+func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
+	for _, days := range [...]DayTime{1, 2, 3, 4, 5, 6, 7, 14} {
+		then := now.Add(-scale.Clock(days * Day))
+		i, _ := slices.BinarySearchFunc(r.Trips, then.Add(-scale.Clock(lateBy)), func(t Trip, at time.Time) int { return t.Asked.Compare(at) })
+		for ; i < len(r.Trips) && r.Trips[i].From != r.Site && r.Trips[i].Asked.Before(then.Add(scale.Clock(lateBy))); i++ { // it had yet to come, or just had
+		}
+		if i == len(r.Trips) || r.Trips[i].From != r.Site || i == 0 && r.Trips[0].Asked.Sub(then) > scale.Clock(Day) {
+			continue
+		}
+		p := precedent{to: r.Trips[i].To, after: r.Trips[i].Asked.Sub(then), weight: 1}
+		if days%7 == 0 {
+			p.weight = weekdayWeight
+		}
+		found = append(found, p)
+	}
+	return found
+}
+
+// leaves returns when to have the standby ready. That is somewhat before the usual time, since too late costs more than too early.
+func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) time.Time {
+	slices.SortFunc(precedents, func(a, b precedent) int { return cmp.Compare(a.after, b.after) })
+	left := weightOf(precedents) * kQuant
+	for _, p := range precedents {
+		if left -= p.weight; left < 0 && kLearn > 0 {
+			return now.Add(max(p.after, 0))
 		}
 	}
-	slices.SortFunc(prospects, func(a, b Prospect) int { return cmp.Or(cmp.Compare(b.Worth, a.Worth), cmp.Compare(a.Site, b.Site)) })
-	prospects = prospects[:min(len(prospects), mostLearned)]
-	for _, h := range r.Hints {
-		if now.Sub(h.Given) < scale.Clock(hintLife) && h.Site != r.Site {
-			prospects = slices.Insert(slices.DeleteFunc(prospects, func(p Prospect) bool { return p.Site == h.Site }), 0, Prospect{h.Site, 2})
+	given := map[cluster.Site]DayTime{r.Commute.Home: r.Commute.LeavesHome, r.Commute.Work: r.Commute.LeavesWork}[r.Site]
+	if given > 0 {
+		day := scale.Clock(Day)
+		early := now.Add(-scale.Clock(lateBy))
+		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
+	}
+	return now.Add(max(r.since().Add(scale.Clock(DayTime(kStay*float64(Hour)))).Sub(now), scale.Clock(DayTime(kStayMin*float64(Hour)))))
+}
+
+// usualStay returns the means of the stays at this site whose beginning is known.
+func (r *Routine) usualStay() (bytes int64, length time.Duration) {
+	var stays int64
+	for i := 1; i < len(r.Trips); i++ {
+		if t := &r.Trips[i]; t.From == r.Site {
+			stays, bytes, length = stays+1, bytes+t.Bytes, length+t.Asked.Sub(r.Trips[i-1].arrived())
 		}
 	}
-	return prospects
+	return bytes / max(stays, 1), length / time.Duration(max(stays, 1))
 }

@@ -1,9 +1,9 @@
 package policy
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -25,6 +25,7 @@ type Schedule struct {
 	waiting  []*entry // that someone waits for: cutovers, users and moves
 	ahead    []*entry // in order
 	attended []*entry // that hold a grant, or are owed an answer
+	byDue    []*entry
 	swept    clock.Time
 
 	capacity capacity
@@ -42,6 +43,8 @@ type entry struct {
 	attended bool
 	planned  uint64 // the latest plan that has dealt with it
 	rank     rank
+	slack    time.Duration
+	tight    bool
 }
 
 // Take notes a demand, unless it is out of date or makes no sense.
@@ -58,7 +61,7 @@ func (s *Schedule) Take(now clock.Time, d Demand) {
 	case d.Sent != e.Sent: // but not at first, or a new scheduler would count all that the flow has ever sent
 		s.count(now, traffic{d.Class, d.Flow.Node.Site()}, d.Sent-e.Sent)
 	}
-	if e.heard, e.asked = now, !d.Done; d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth {
+	if e.heard, e.asked = now, !d.Done; d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth && d.Spare == e.Spare {
 		e.Demand = d
 	} else {
 		s.unlist(e)
@@ -138,12 +141,13 @@ func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant {
 	s.expire(now)
 	s.seq = max(s.seq+1, uint64(now))
 	total := s.capacity.update(now, uplink.Goodput(), s.attended)
-	s.rankWaiting(now, total)
+	urgent := s.rankWaiting(now, uplink, total)
+	useful := sort.Search(len(s.ahead), func(i int) bool { return s.ahead[i].Spare })
 	p := newPlan(s, now, uplink, total)
-	for _, e := range s.waiting {
-		p.offer(e)
-	}
-	p.offerAhead(s.ahead)
+	p.offerAll(s.waiting[:urgent])
+	p.offerAhead(s.ahead[:useful])
+	p.offerAll(s.waiting[urgent:])
+	p.offerAhead(s.ahead[useful:])
 	s.attended = slices.DeleteFunc(s.attended, func(e *entry) bool {
 		if !e.Done && e.planned != s.seq {
 			p.answer(e, 0)
@@ -152,28 +156,6 @@ func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant {
 		return !e.attended
 	})
 	return p.grants
-}
-
-// A rank orders the flows that someone waits for.
-type rank struct {
-	class  Class
-	within float64
-}
-
-// rankWaiting puts moves in order of least remaining, for the time that they have waited.
-// Both of a flow's schedulers rank it alike, so they do not wait for each other.
-func (s *Schedule) rankWaiting(now clock.Time, _ int64) {
-	for _, e := range s.waiting {
-		e.rank = rank{e.Class, float64(e.Bytes) / (ageing + e.Waited + now.Sub(e.heard)).Seconds()}
-	}
-	slices.SortFunc(s.waiting, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.rank.class, b.rank.class), cmp.Compare(a.rank.within, b.rank.within), cmp.Compare(a.Flow.Number, b.Flow.Number))
-	})
-}
-
-// compareAhead puts the most expected use for a byte first.
-func compareAhead(a, b *entry) int {
-	return cmp.Or(cmp.Compare(b.Worth, a.Worth), cmp.Compare(a.Flow.Number, b.Flow.Number))
 }
 
 const (

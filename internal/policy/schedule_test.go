@@ -12,9 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
-const mib = 1 << 20
-
-var usual = Uplink{Rate: 100 * Mbit, CopyAhead: true}
+var usual = Uplink{Rate: 100 * Mbit, CopyAhead: true, OnTime: 15 * time.Minute, Scale: 1}
 
 // A bench is a schedule, its clock, and the last grant that each flow was sent.
 type bench struct {

@@ -1821,6 +1821,9 @@ type Desktop struct {
 	// Where its user lives and works. Both are empty if nobody has said.
 	HomeSite string `protobuf:"bytes,30,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
 	WorkSite string `protobuf:"bytes,31,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
+	// As in SetCommuteRequest.
+	LeavesHome *durationpb.Duration `protobuf:"bytes,70,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
+	LeavesWork *durationpb.Duration `protobuf:"bytes,71,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
 	// Set while it is deleted.
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// A virtual machine's processors.
@@ -2001,6 +2004,20 @@ func (x *Desktop) GetWorkSite() string {
 		return x.WorkSite
 	}
 	return ""
+}
+
+func (x *Desktop) GetLeavesHome() *durationpb.Duration {
+	if x != nil {
+		return x.LeavesHome
+	}
+	return nil
+}
+
+func (x *Desktop) GetLeavesWork() *durationpb.Duration {
+	if x != nil {
+		return x.LeavesWork
+	}
+	return nil
 }
 
 func (x *Desktop) GetDeletion() *Deletion {
@@ -7721,11 +7738,14 @@ func (x *ListDeletedResponse) GetUnreachableSites() []string {
 }
 
 type SetCommuteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	HomeSite      string                 `protobuf:"bytes,2,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
-	WorkSite      string                 `protobuf:"bytes,3,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	HomeSite string                 `protobuf:"bytes,2,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
+	WorkSite string                 `protobuf:"bytes,3,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
+	// When its user usually leaves each, as the time since midnight in UTC. They serve until its own trips have shown that.
+	LeavesHome    *durationpb.Duration `protobuf:"bytes,4,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
+	LeavesWork    *durationpb.Duration `protobuf:"bytes,5,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7779,6 +7799,20 @@ func (x *SetCommuteRequest) GetWorkSite() string {
 		return x.WorkSite
 	}
 	return ""
+}
+
+func (x *SetCommuteRequest) GetLeavesHome() *durationpb.Duration {
+	if x != nil {
+		return x.LeavesHome
+	}
+	return nil
+}
+
+func (x *SetCommuteRequest) GetLeavesWork() *durationpb.Duration {
+	if x != nil {
+		return x.LeavesWork
+	}
+	return nil
 }
 
 func (x *SetCommuteRequest) GetSeen() string {
@@ -8451,10 +8485,13 @@ func (x *CancelMoveResponse) GetMove() *Move {
 }
 
 type PrepareMoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// The user is only coming closer to the site, and may pass it. Such a hint ends when the desktop arrives anywhere, or in 30 minutes.
+	// A hint that is given with a user's token is always passing.
+	Passing       bool   `protobuf:"varint,3,opt,name=passing,proto3" json:"passing,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8501,6 +8538,13 @@ func (x *PrepareMoveRequest) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *PrepareMoveRequest) GetPassing() bool {
+	if x != nil {
+		return x.Passing
+	}
+	return false
 }
 
 func (x *PrepareMoveRequest) GetSeen() string {
@@ -12005,7 +12049,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x83\x06\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xfb\x06\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -12028,7 +12072,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06tokens\x18\x11 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12#\n" +
 	"\x03pin\x18\x12 \x01(\v2\x11.driftdesk.v1.PinR\x03pin\x12\x1b\n" +
 	"\thome_site\x18\x1e \x01(\tR\bhomeSite\x12\x1b\n" +
-	"\twork_site\x18\x1f \x01(\tR\bworkSite\x122\n" +
+	"\twork_site\x18\x1f \x01(\tR\bworkSite\x12:\n" +
+	"\vleaves_home\x18F \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"leavesHome\x12:\n" +
+	"\vleaves_work\x18G \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"leavesWork\x122\n" +
 	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
 	"\x04cpus\x182 \x01(\rR\x04cpus\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
@@ -12492,11 +12540,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"u\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xed\x01\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
-	"\twork_site\x18\x03 \x01(\tR\bworkSite\x12\x12\n" +
+	"\twork_site\x18\x03 \x01(\tR\bworkSite\x12:\n" +
+	"\vleaves_home\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"leavesHome\x12:\n" +
+	"\vleaves_work\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"leavesWork\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x14\n" +
 	"\x12SetCommuteResponse\"\xa1\x04\n" +
 	"\tReadiness\x122\n" +
@@ -12550,10 +12602,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"<\n" +
 	"\x12CancelMoveResponse\x12&\n" +
-	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"P\n" +
+	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"j\n" +
 	"\x12PrepareMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
+	"\apassing\x18\x03 \x01(\bR\apassing\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13PrepareMoveResponse\"{\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
@@ -13112,285 +13165,289 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	29,  // 20: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	183, // 21: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	183, // 22: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	183, // 23: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	183, // 24: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 25: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	183, // 26: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	183, // 27: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	183, // 28: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	184, // 29: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	3,   // 30: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	183, // 31: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	183, // 32: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	184, // 33: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	184, // 34: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	65,  // 35: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	65,  // 36: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	184, // 37: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	36,  // 38: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	33,  // 39: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	184, // 40: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	35,  // 41: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 42: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	184, // 43: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	184, // 44: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	184, // 45: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	184, // 46: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	7,   // 47: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	39,  // 48: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	39,  // 49: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	34,  // 50: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	174, // 51: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	38,  // 52: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 53: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	44,  // 54: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 55: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	34,  // 56: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	29,  // 57: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	183, // 58: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	183, // 59: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	34,  // 60: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	47,  // 61: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	183, // 62: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	184, // 63: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	48,  // 64: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	48,  // 65: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	184, // 66: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	183, // 67: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	183, // 68: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	183, // 69: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	183, // 70: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	184, // 71: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	51,  // 72: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	53,  // 73: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	34,  // 74: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	183, // 75: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	184, // 76: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	52,  // 77: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	52,  // 78: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	35,  // 79: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	184, // 80: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	184, // 81: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	184, // 82: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	51,  // 83: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	48,  // 84: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	57,  // 85: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	56,  // 86: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	183, // 87: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	183, // 88: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	60,  // 89: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	61,  // 90: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	62,  // 91: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	175, // 92: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	176, // 93: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	183, // 94: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	184, // 95: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	184, // 96: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	183, // 97: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	183, // 98: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	66,  // 99: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 100: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	177, // 101: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	178, // 102: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 103: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 104: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 105: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 106: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 107: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 108: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 109: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	83,  // 110: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	83,  // 111: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 112: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 113: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 114: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	28,  // 115: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 116: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	184, // 117: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 118: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 119: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	184, // 120: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 121: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 122: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 123: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 124: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 125: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 126: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	179, // 127: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	180, // 128: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 129: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 130: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 131: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	184, // 132: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	184, // 133: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	184, // 134: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	183, // 135: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	130, // 136: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	130, // 137: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	183, // 138: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 139: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 140: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 141: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 142: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 143: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	183, // 144: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	28,  // 145: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	184, // 146: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	155, // 147: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	158, // 148: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	159, // 149: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	183, // 150: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	159, // 151: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	158, // 152: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	158, // 153: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 154: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	182, // 155: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	169, // 156: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	158, // 157: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	169, // 158: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 159: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	57,  // 160: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	181, // 161: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	158, // 162: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 163: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	69,  // 164: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	67,  // 165: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 166: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 167: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 168: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 169: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 170: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 171: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	58,  // 172: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	63,  // 173: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	71,  // 174: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	73,  // 175: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	88,  // 176: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	75,  // 177: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	77,  // 178: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	84,  // 179: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	79,  // 180: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	81,  // 181: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	86,  // 182: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	90,  // 183: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	92,  // 184: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	94,  // 185: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	96,  // 186: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	98,  // 187: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	100, // 188: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	102, // 189: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	104, // 190: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	106, // 191: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	108, // 192: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	110, // 193: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	114, // 194: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	116, // 195: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	118, // 196: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	120, // 197: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	122, // 198: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	124, // 199: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	126, // 200: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	128, // 201: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	131, // 202: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	133, // 203: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	135, // 204: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	137, // 205: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	139, // 206: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	141, // 207: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	143, // 208: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	145, // 209: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	147, // 210: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	149, // 211: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	151, // 212: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	153, // 213: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 214: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 215: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 216: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 217: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 218: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 219: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 220: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 221: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	156, // 222: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	170, // 223: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	160, // 224: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	167, // 225: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	162, // 226: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	164, // 227: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	172, // 228: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	70,  // 229: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	68,  // 230: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 231: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 232: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 233: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 234: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 235: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 236: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	59,  // 237: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	64,  // 238: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	72,  // 239: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	74,  // 240: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	89,  // 241: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	76,  // 242: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	78,  // 243: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	85,  // 244: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	80,  // 245: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	82,  // 246: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	87,  // 247: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	91,  // 248: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	93,  // 249: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	95,  // 250: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	97,  // 251: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	99,  // 252: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	101, // 253: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	103, // 254: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	105, // 255: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	107, // 256: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	109, // 257: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	111, // 258: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	115, // 259: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	117, // 260: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	119, // 261: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	121, // 262: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	123, // 263: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	125, // 264: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	127, // 265: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	129, // 266: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	132, // 267: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	134, // 268: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	136, // 269: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	138, // 270: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	140, // 271: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	142, // 272: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	144, // 273: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	146, // 274: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	148, // 275: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	150, // 276: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	152, // 277: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	154, // 278: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 279: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 280: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 281: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 282: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 283: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 284: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 285: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 286: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	157, // 287: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	171, // 288: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	161, // 289: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	168, // 290: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	163, // 291: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	165, // 292: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	173, // 293: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	229, // [229:294] is the sub-list for method output_type
-	164, // [164:229] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	184, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	184, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
+	183, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	183, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	183, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	183, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 27: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	183, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	183, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	183, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	184, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	3,   // 32: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	183, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	183, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	184, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	184, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	65,  // 37: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	65,  // 38: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	184, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	36,  // 40: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	33,  // 41: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	184, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	35,  // 43: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 44: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	184, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	184, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	184, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	184, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	7,   // 49: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	39,  // 50: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	39,  // 51: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	34,  // 52: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	174, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	38,  // 54: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 55: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	44,  // 56: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 57: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	34,  // 58: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	29,  // 59: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	183, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	34,  // 62: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	47,  // 63: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	183, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	184, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	48,  // 66: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	48,  // 67: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	184, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	183, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	183, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	183, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	184, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	51,  // 74: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	53,  // 75: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	34,  // 76: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	183, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	184, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	52,  // 79: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	52,  // 80: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	35,  // 81: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	184, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	184, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	184, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	51,  // 85: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	48,  // 86: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	57,  // 87: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	56,  // 88: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	183, // 89: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	183, // 90: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	60,  // 91: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	61,  // 92: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	62,  // 93: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	175, // 94: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	176, // 95: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	183, // 96: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	184, // 97: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	184, // 98: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	183, // 99: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	183, // 100: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	66,  // 101: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 102: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	177, // 103: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	178, // 104: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 105: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 106: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 107: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 108: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 109: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 110: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 111: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	83,  // 112: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	83,  // 113: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 114: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 115: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 116: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	28,  // 117: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 118: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	184, // 119: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 120: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 121: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	184, // 122: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 123: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 124: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 125: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 126: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 127: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 128: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	184, // 129: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	184, // 130: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	179, // 131: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	180, // 132: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 133: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 134: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 135: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	184, // 136: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	184, // 137: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	184, // 138: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	183, // 139: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	130, // 140: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	130, // 141: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	183, // 142: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 143: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 144: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 145: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 146: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 147: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	183, // 148: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	28,  // 149: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	184, // 150: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	155, // 151: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	158, // 152: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	159, // 153: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	183, // 154: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	159, // 155: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	158, // 156: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	158, // 157: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 158: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	182, // 159: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	169, // 160: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	158, // 161: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	169, // 162: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 163: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	57,  // 164: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	181, // 165: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	158, // 166: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 167: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	69,  // 168: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	67,  // 169: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 170: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 171: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 172: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 173: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 174: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 175: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	58,  // 176: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	63,  // 177: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	71,  // 178: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	73,  // 179: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	88,  // 180: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	75,  // 181: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	77,  // 182: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	84,  // 183: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	79,  // 184: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	81,  // 185: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	86,  // 186: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	90,  // 187: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	92,  // 188: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	94,  // 189: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	96,  // 190: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	98,  // 191: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	100, // 192: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	102, // 193: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	104, // 194: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	106, // 195: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	108, // 196: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	110, // 197: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	114, // 198: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	116, // 199: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	118, // 200: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	120, // 201: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	122, // 202: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	124, // 203: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	126, // 204: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	128, // 205: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	131, // 206: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	133, // 207: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	135, // 208: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	137, // 209: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	139, // 210: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	141, // 211: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	143, // 212: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	145, // 213: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	147, // 214: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	149, // 215: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	151, // 216: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	153, // 217: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 218: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 219: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 220: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 221: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 222: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 223: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 224: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 225: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	156, // 226: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	170, // 227: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	160, // 228: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	167, // 229: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	162, // 230: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	164, // 231: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	172, // 232: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	70,  // 233: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	68,  // 234: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 235: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 236: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 237: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 238: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 239: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 240: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	59,  // 241: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	64,  // 242: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	72,  // 243: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	74,  // 244: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	89,  // 245: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	76,  // 246: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	78,  // 247: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	85,  // 248: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	80,  // 249: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	82,  // 250: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	87,  // 251: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	91,  // 252: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	93,  // 253: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	95,  // 254: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	97,  // 255: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	99,  // 256: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	101, // 257: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	103, // 258: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	105, // 259: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	107, // 260: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	109, // 261: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	111, // 262: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	115, // 263: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	117, // 264: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	119, // 265: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	121, // 266: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	123, // 267: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	125, // 268: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	127, // 269: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	129, // 270: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	132, // 271: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	134, // 272: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	136, // 273: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	138, // 274: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	140, // 275: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	142, // 276: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	144, // 277: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	146, // 278: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	148, // 279: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	150, // 280: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	152, // 281: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	154, // 282: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 283: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 284: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 285: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 286: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 287: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 288: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 289: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 290: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	157, // 291: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	171, // 292: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	161, // 293: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	168, // 294: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	163, // 295: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	165, // 296: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	173, // 297: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	233, // [233:298] is the sub-list for method output_type
+	168, // [168:233] is the sub-list for method input_type
+	168, // [168:168] is the sub-list for extension type_name
+	168, // [168:168] is the sub-list for extension extendee
+	0,   // [0:168] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

@@ -23,6 +23,9 @@ const (
 	Memory Column = "memory"
 	Guest  Column = "guest"
 	CPUs   Column = "cpus"
+
+	LeavesHome Column = "leaves home"
+	LeavesWork Column = "leaves work"
 )
 
 // A meaning says how a column is headed. Headings are compared in lower case, by their letters and digits alone.
@@ -43,6 +46,8 @@ var meanings = []meaning{
 	{Memory, strings.Fields("memory ram mem memorysize ramsize"), strings.Fields("memory ram mem vram"), regexp.MustCompile(`(?i)^[\d.,]+ ?[mg]i?b$`)},
 	{Guest, strings.Fields("guest guestkind guesttype kind"), strings.Fields("guest hypervisor"), regexp.MustCompile(`(?i)^(qemu|stand-?in)$`)},
 	{CPUs, strings.Fields("cpus cpu vcpus vcpu cores cpucores cpucount processors numberofcpus"), strings.Fields("cpu cpus vcpu vcpus core cores processor processors threads"), nil},
+	{LeavesHome, strings.Fields("leaveshome leavehome leaveshomeat homedeparture departshome"), strings.Fields("leaves leave departs departure"), nil},
+	{LeavesWork, strings.Fields("leaveswork leavework leavesworkat workdeparture departswork"), strings.Fields("leaves leave departs departure"), nil},
 }
 
 // unsupported has words for settings that someone may expect a sheet to take, and that it does not.

@@ -23,6 +23,7 @@ type Row struct {
 	Name, Home, Work, User, Image, Guest string
 	Memory                               config.Size
 	CPUs                                 int
+	LeavesHome, LeavesWork               TimeOfDay
 }
 
 // Errorf returns an error that names the row's line.
@@ -121,6 +122,12 @@ func (r *Row) set(column Column, cell, unit string) (err error) {
 		}
 		r.CPUs = int(n)
 		return nil
+	case LeavesHome:
+		r.LeavesHome, err = parseTimeOfDay(cell)
+		return err
+	case LeavesWork:
+		r.LeavesWork, err = parseTimeOfDay(cell)
+		return err
 	case Guest:
 		if r.Guest = plain(cell); r.Guest != qemu.Command && r.Guest != standin.Command {
 			return fmt.Errorf("%.40q is neither %s nor %s", cell, standin.Command, qemu.Command)

@@ -65,6 +65,7 @@ func (c Accept) apply(t *txn) error {
 		}
 		if a.Index = t.Index; t.Version < revisionsSince { // some of the site's nodes would drop them
 			a.History.Marks = nil
+			a.History.withoutRoutine()
 		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report = t.kept(m.Report)

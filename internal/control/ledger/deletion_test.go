@@ -34,11 +34,11 @@ func TestADeletedDesktopTakesNoOrderAndNeedsNoMemory(t *testing.T) {
 	f := newFixture(t, 3)
 	host := f.create("ann").Host.Node
 	f.do(RequestMove{Name: "ann", ID: "m", To: "b"})
-	f.do(SetCommute{"ann", Commute{"a", "b"}})
+	f.do(SetCommute{"ann", Commute{Home: "a", Work: "b"}})
 	f.do(Trash{Name: "ann", For: time.Hour})
 	d := f.Desktop("ann")
 	require.Equal(t, Cancelled, d.Move("m").Outcome)
-	require.Empty(t, d.Prospects(time.Time{}))
+	require.Empty(t, d.preferences(time.Time{}))
 	require.Equal(t, Load{Copies: 1}, f.Load(host))
 	for _, c := range []Command{
 		SetPower{"ann", true}, RequestMove{Name: "ann", ID: "n", To: "b"}, Prepare{Name: "ann", Site: "b"},
@@ -51,7 +51,7 @@ func TestADeletedDesktopTakesNoOrderAndNeedsNoMemory(t *testing.T) {
 	f.do(Undelete{Name: "ann"})
 	require.ErrorIs(t, f.try(Erase{Name: "ann"}), ErrNotDeleted)
 	require.Equal(t, d.Replicas, f.Desktop("ann").Replicas)
-	require.NotEmpty(t, f.Desktop("ann").Prospects(time.Time{}))
+	require.NotEmpty(t, f.Desktop("ann").preferences(time.Time{}))
 }
 
 func TestOneClockThatIsAheadErasesNothing(t *testing.T) {

@@ -155,7 +155,7 @@ func (s *State) reordered(since time.Time) bool {
 func (s *State) otherSites(d *Desktop, now time.Time) (ways []Move) {
 	allowed := s.Drains[WholeSite].To
 	var sites []cluster.Site
-	for _, p := range d.Prospects(now) {
+	for _, p := range d.preferences(now) {
 		sites = append(sites, p.Site)
 	}
 	first := crc32.ChecksumIEEE([]byte(d.Name)) % uint32(max(len(allowed), 1))

@@ -9,7 +9,7 @@ import (
 func TestOnlyAStoppedDesktopChangesAndItsDiskOnlyGrows(t *testing.T) {
 	f := newFixture(t, 3).upgraded()
 	host := f.create("ann").Host.Node
-	f.do(SetCommute{"ann", Commute{"a", "b"}})
+	f.do(SetCommute{"ann", Commute{Home: "a", Work: "b"}})
 	set := SetHardware{Name: "ann", Args: "cpus = 4", MemoryBytes: 2, DiskBytes: 8}
 	require.ErrorIs(t, f.try(set), ErrNotStopped)
 	f.do(SetPower{Name: "ann"})

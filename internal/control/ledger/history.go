@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // How much history a desktop keeps. A request is recognised as a repeat for as long as it is kept.
@@ -29,6 +30,8 @@ var ErrTooManyMoves = fmt.Errorf("has been asked to move %d times within a minut
 type History struct {
 	Moves  []Move  // oldest first; only the last can be pending
 	Stalls []Stall // oldest first
+
+	Trips []policy.Trip `cbor:",omitempty"` // that came before Moves, oldest first; replaced, never changed
 
 	Hints    []Hint         // oldest first
 	Standbys []cluster.Site // that may hold one
@@ -81,6 +84,9 @@ type Report struct {
 	Pauses    int
 	BytesSent int64
 	Freeze    time.Duration
+
+	// Ahead is what was copied ahead to the destination, since the desktop came to its source.
+	Ahead int64 `cbor:",omitempty"`
 
 	// Whole is what a plain copy would have sent, and LastDelta what was left at the pause, before encoding.
 	Whole, LastDelta int64 `cbor:",omitempty"`
@@ -191,6 +197,9 @@ func (c lateMove) apply(t *txn) error {
 // forgetMoves drops the moves that need not be kept, and fails if too many are left.
 func (t *txn) forgetMoves(d *Desktop) error {
 	for len(d.Moves) > keptMoves && (t.Version < revisionsSince || t.now.Sub(d.Moves[0].Ended).Abs() >= endedFor) {
+		if trip, ok := d.Moves[0].trip(); ok && t.Version >= routinesSince {
+			d.Trips = policy.WithTrip(d.Trips, trip, keptMoves)
+		}
 		d.Moves = d.Moves[1:]
 	}
 	if len(d.Moves) > mostMoves {

@@ -37,7 +37,7 @@ func TestALateOrderIsRefusedIfAnotherHasChangedWhatItDependsOn(t *testing.T) {
 		start, stop           = SetPower{Name: "ann", On: true}, SetPower{Name: "ann"}
 		toBob, toCy           = SetUser{Name: "ann", User: "bob"}, SetUser{Name: "ann", User: "cy"}
 		pin, unpin            = SetPin{Name: "ann", Pinned: true}, SetPin{Name: "ann"}
-		commute               = SetCommute{"ann", Commute{"a", "b"}}
+		commute               = SetCommute{"ann", Commute{Home: "a", Work: "b"}}
 		move, hint            = RequestMove{Name: "ann", ID: "m", To: "b"}, Prepare{Name: "ann", Site: "b"}
 	)
 	for _, c := range []struct {
@@ -58,7 +58,7 @@ func TestALateOrderIsRefusedIfAnotherHasChangedWhatItDependsOn(t *testing.T) {
 		{start, []Command{stop}, true},
 		{toBob, []Command{toCy}, true},
 		{pin, []Command{unpin}, true},
-		{commute, []Command{SetCommute{"ann", Commute{"b", "b"}}}, true},
+		{commute, []Command{SetCommute{"ann", Commute{Home: "b", Work: "b"}}}, true},
 		{move, []Command{trash, restore}, true},
 		{hint, []Command{toBob}, true},
 		{AddToken{Name: "ann"}, []Command{toBob, SetUser{Name: "ann"}}, true},

@@ -23,7 +23,7 @@ type Timeline struct {
 // kept returns a report without what some of the site's nodes would drop.
 func (t *txn) kept(r Report) Report {
 	if t.Version < timelinesSince {
-		r.Time = Timeline{}
+		r.Time, r.Ahead = Timeline{}, 0
 	}
 	return r
 }

@@ -24,7 +24,7 @@ func travelled(route ...cluster.Site) *Desktop {
 }
 
 func likely(d *Desktop, now time.Time) (sites string) {
-	for _, p := range d.Prospects(now) {
+	for _, p := range d.preferences(now) {
 		sites += string(p.Site)
 	}
 	return sites
@@ -51,7 +51,7 @@ func TestProspectsFollowADesktopsHabits(t *testing.T) {
 
 func TestHintsGoFirstUntilTheyRunOut(t *testing.T) {
 	d := travelled("a", "b")
-	d.Hints = []Hint{{"c", friday}, {"b", friday}, {"d", friday.Add(time.Minute)}}
+	d.Hints = []Hint{{Site: "c", Given: friday}, {Site: "b", Given: friday}, {Site: "d", Given: friday.Add(time.Minute)}}
 	require.Equal(t, "dca", likely(d, friday.Add(time.Minute)))
 	require.Equal(t, "da", likely(d, friday.Add(hintLife)))
 }
@@ -60,11 +60,11 @@ func TestProspectsAreFewDistinctAndInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sites := rapid.SampledFrom([]cluster.Site{"a", "b", "c", "d", "e"})
 		d := travelled(rapid.SliceOfN(sites, 1, keptMoves).Draw(t, "route")...)
-		for _, site := range rapid.SliceOfN(sites, 0, keptHints).Draw(t, "hints") {
-			d.Hints = append(d.Hints, Hint{site, friday})
+		for _, site := range rapid.SliceOfN(sites, 0, 4).Draw(t, "hints") {
+			d.Hints = append(d.Hints, Hint{Site: site, Given: friday})
 		}
 		seen, last, chances := map[cluster.Site]bool{d.Site: true}, Hinted, 0.0
-		for _, p := range d.Prospects(friday) {
+		for _, p := range d.preferences(friday) {
 			require.False(t, seen[p.Site])
 			require.True(t, p.Worth >= leastWorth && p.Worth <= last)
 			if seen[p.Site], last = true, p.Worth; p.Worth != Hinted {
@@ -98,14 +98,14 @@ func TestAStandbysWorthFadesButOutlastsALongWeekend(t *testing.T) {
 func TestOnlyTheLatestHintsAreKept(t *testing.T) {
 	f := newFixture(t, 3)
 	f.create("ann")
-	for i := range 2 * keptHints {
+	for i := range 2 * 4 {
 		f.do(Prepare{Name: "ann", Site: cluster.Site(fmt.Sprint("s", i))})
 		f.do(Prepare{Name: "ann", Site: "b"})
 	}
 	hints := f.Desktop("ann").Hints
-	require.Len(t, hints, keptHints)
-	require.EqualValues(t, "b", hints[keptHints-1].Site)
-	require.EqualValues(t, fmt.Sprint("s", 2*keptHints-1), hints[keptHints-2].Site)
+	require.Len(t, hints, 4)
+	require.EqualValues(t, "b", hints[4-1].Site)
+	require.EqualValues(t, fmt.Sprint("s", 2*4-1), hints[4-2].Site)
 	require.Error(t, f.try(Prepare{Name: "bob", Site: "b"}))
 }
 

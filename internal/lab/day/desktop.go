@@ -12,6 +12,8 @@ import (
 // ledgerTime is how long a site's ledger takes to record something.
 const ledgerTime = 5 * time.Millisecond
 
+const clockChecks = 16
+
 // A desktop is one, with what its host does for it.
 type desktop struct {
 	world  *world
@@ -98,6 +100,14 @@ func (d *desktop) ask(r *request, limit time.Duration) {
 		})
 	}
 	d.world.after(ledgerTime, d.aim)
+	for part := range time.Duration(clockChecks) { // nothing else may make the schedulers look at the clock
+		d.world.after(d.world.due*(part+1)/clockChecks, func() {
+			if d.pending == r {
+				d.world.replan(&d.site.up)
+				d.world.replan(&r.to.down)
+			}
+		})
+	}
 }
 
 func (d *desktop) end(outcome report.Outcome, reason string) {
@@ -118,7 +128,8 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	d.state.copyAt(d.site, 0)
 	d.state.forget()
 	d.end(report.Arrived, "")
-	d.routine.Arrived(policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)})
+	d.routine.Hints = slices.DeleteFunc(d.routine.Hints, func(h policy.Hint) bool { return h.Site == to.name })
+	d.routine.Site, d.routine.Trips = to.name, policy.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
 	d.previous, d.site, d.watched = d.site, to, w.now
 	d.rehost()
 }
@@ -127,7 +138,7 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 func (d *desktop) rehost() {
 	for _, s := range d.senders {
 		s.stop()
-		s.refresh, s.ahead = nil, 0
+		s.refresh = policy.Refresh{Scale: d.world.scale, Memory: d.memory}
 	}
 	d.aim()
 }

@@ -65,7 +65,9 @@ func (m *migration) next() {
 		s.desktop.aim()
 		return
 	}
-	w.want(w.now, s.flow, m.policy.Need(int64(bytes)), s.request.asked)
+	need := m.policy.Need(int64(bytes))
+	need.Screen = s.desktop.screen
+	w.want(w.now, s.flow, need, s.request.asked)
 	switch action {
 	case policy.SendRound:
 		m.answered = 0
@@ -83,7 +85,7 @@ func (m *migration) next() {
 		r := s.request
 		r.expires.stop()
 		r.pauses = append(r.pauses, report.Millis(m.policy.Freeze()))
-		s.look.set(w, m.policy.Freeze(), func() { s.desktop.arrive(r.to, r.asked, r.bytes+s.ahead) })
+		s.look.set(w, m.policy.Freeze(), func() { s.desktop.arrive(r.to, r.asked, r.bytes+float64(s.refresh.SentAhead())) })
 	}
 }
 

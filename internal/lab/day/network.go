@@ -206,10 +206,11 @@ func (n *network) plan(now clock.Time) bool {
 }
 
 // setUplink changes what the site's schedulers share out.
-func (n *network) setUplink(s *site, uplink policy.Uplink) {
+func (w *world) setUplink(s *site, uplink policy.Uplink) {
+	uplink.OnTime, uplink.Scale = w.due, w.scale
 	s.uplink = uplink
-	n.replan(&s.up)
-	n.replan(&s.down)
+	w.replan(&s.up)
+	w.replan(&s.down)
 }
 
 func (w *world) addSite(name cluster.Site, nodes int, delay time.Duration) *site {

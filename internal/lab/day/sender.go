@@ -1,6 +1,7 @@
 package day
 
 import (
+	"os"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -15,18 +16,18 @@ type sender struct {
 	users   *flow // the screen of a user who waits
 	replica *replica
 
-	refresh  *policy.Refresh // nil until it first copies ahead in a stay
+	refresh  policy.Refresh
 	prospect *policy.Prospect
 	request  *request
 	look     timer
-
-	ahead float64 // bytes, in this stay
 
 	session   session
 	connected clock.Time
 	round     *round
 	step      timer // the session's opening, or the round's end
 }
+
+var oracle = os.Getenv("ORACLE") != ""
 
 type session uint8
 
@@ -46,7 +47,7 @@ type round struct {
 }
 
 func newSender(d *desktop, to *site) *sender {
-	s := &sender{desktop: d, world: d.world}
+	s := &sender{desktop: d, world: d.world, refresh: policy.Refresh{Scale: d.world.scale, Memory: d.memory}}
 	ends := [2]int{d.number, d.number}
 	s.flow, s.users = d.world.newFlow(d.site, to, ends, s.proceed), d.world.newFlow(d.site, to, ends, func() {})
 	return s
@@ -126,7 +127,7 @@ func (s *sender) endRound() {
 	if s.request != nil {
 		s.request.bytes += sent
 	} else {
-		s.ahead += sent
+		s.refresh.Sent(int64(sent))
 	}
 	if r.choice != nil {
 		s.desktop.state.deliver(s.replica, r.choice, sent)
@@ -135,11 +136,8 @@ func (s *sender) endRound() {
 
 // copyAhead makes the sender keep its standby fresh.
 func (s *sender) copyAhead(p policy.Prospect) {
-	fresh := s.prospect == nil || s.prospect.Worth != p.Worth
-	if s.prospect = &p; s.refresh == nil {
-		s.refresh = &policy.Refresh{Scale: s.world.scale, Memory: s.desktop.memory}
-	}
-	if fresh {
+	fresh := s.prospect == nil || p.Surprises(*s.prospect, s.world.wall())
+	if s.prospect = &p; fresh {
 		s.look.set(s.world, 0, s.lookAhead)
 	}
 }
@@ -175,13 +173,14 @@ func (s *sender) rest() {
 // sort returns what goes with each tier, those before it included, and what the standby lacks of each.
 func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	st := &s.desktop.state
+	faded := policy.Faded(s.world.now.Sub(s.desktop.watched), s.world.scale)
 	all := make(choice, len(choices)*len(st.pools))
 	for tier := range choices {
 		choices[tier] = all[tier*len(st.pools):][:len(st.pools)]
 	}
 	for i := range st.pools {
 		for k := range levels {
-			for tier := s.tierOf(&st.pools[i], k); tier < policy.Fleeting; tier++ {
+			for tier := s.tierOf(&st.pools[i], k, faded); tier < policy.Fleeting; tier++ {
 				choices[tier][i] = uint8(k + 1)
 			}
 		}
@@ -195,15 +194,21 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	return choices, lack
 }
 
-func (s *sender) tierOf(p *pool, level int) policy.Tier {
-	seen := p.seen(level)
-	return s.refresh.TierOf(typical(s.world.wall(), int(seen), max(s.world.now.Sub(s.desktop.watched)/time.Duration(max(seen, 1)), time.Second)))
+func (s *sender) tierOf(p *pool, level int, faded float64) policy.Tier {
+	if oracle {
+		rate := p.replaced
+		if p.born > 0 && p.until > s.world.now {
+			rate += p.spread
+		}
+		return s.refresh.Tier(rate * s.world.now.Sub(s.desktop.watched).Seconds() * faded)
+	}
+	return s.refresh.Tier(max(p.seen(level)-1, 0) * faded)
 }
 
 // typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.
 func typical(now time.Time, changes int, gap time.Duration) (w policy.Warmth) {
 	for ago := min(changes, 8); ago > 0; ago-- {
-		w = w.Changed(now.Add(gap/2 - time.Duration(ago)*gap))
+		w = w.Changed(now.Add(gap/2-time.Duration(ago)*gap), 1)
 	}
 	return w
 }

@@ -40,7 +40,7 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	if err := t.checkpoint(turn); err != nil {
 		return err
 	}
-	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth})
+	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth, Spare: need.Spare})
 	if t.session.Part() {
 		s.refresh.Closed(time.Now())
 	}
@@ -58,7 +58,7 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 	}
 	now, lacking := time.Now(), s.mirror.Lacking()
 	s.noteLag(now, lacking.Len())
-	s.refresh.Look(now, policy.Prospect{Worth: t.goal.worth})
+	s.refresh.Look(now, t.goal.prospect)
 	if t.plan = (plan{made: now}); !s.mirror.Known() {
 		return s.refresh.Inquiry(), true, nil
 	}

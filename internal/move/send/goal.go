@@ -1,6 +1,7 @@
 package send
 
 import (
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -21,13 +22,15 @@ type goal struct {
 	worth float64 // of the copy, to its keeper
 	first bool    // of the desktop's goals, so the shadow follows this one
 	held  string  // why nothing may be sent for now
+
+	prospect policy.Prospect // when copying ahead
 }
 
 func (g goal) idle() bool { return g.worth == 0 || g.held != "" }
 
 // goalsOf returns where a desktop should be copied. While it is being moved, that is nowhere else.
 // While its site's moves are paused, only one whose attempt is open may go on, and the ledger opens no other.
-func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, _ policy.Scale) map[target]goal {
+func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink) map[target]goal {
 	var held string
 	if err := state.Pause.Err(state.Site); err != nil && record.Attempt == nil {
 		held = err.Error()
@@ -36,8 +39,16 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, _ polic
 		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held}}
 	}
 	goals := map[target]goal{}
-	for i, p := range record.Prospects(now) {
-		goals[target{site: p.Site}] = goal{worth: p.Worth, first: i == 0, held: held}
+	for i, p := range record.Routine().Prospects(now, link.Scale, link.OnTime) {
+		goals[target{site: p.Site}] = goal{worth: worthOf(p), first: i == 0, held: held, prospect: p}
 	}
 	return goals
+}
+
+// worthOf rounds a chance up to a quarter, since each change costs the keeper's ledger an entry.
+func worthOf(p policy.Prospect) float64 {
+	if p.Announced {
+		return ledger.Hinted
+	}
+	return min(math.Ceil(4*p.Chance)/4, ledger.Likely)
 }

@@ -144,7 +144,9 @@ func (m *migration) stayed(cause error) error {
 // want tells the schedulers what the plan takes.
 func (m *migration) want() {
 	t := m.transfer
-	t.want(m.policy.Need(t.plan.bytes() + t.plan.later))
+	need := m.policy.Need(t.plan.bytes() + t.plan.later)
+	need.Screen = t.sender.mover.cfg.Link.UserRate(t.sender.source.Record.Name, t.sender.to.site)
+	t.want(need)
 }
 
 // round sends the plan on the stream, and waits until the next should be planned.

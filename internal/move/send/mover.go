@@ -8,13 +8,17 @@ package send
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -85,6 +89,19 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	}
 }
 
+// Run works out again, now and then, where each desktop is likely to go. That changes with the time of day, and as hints run out.
+func (m *Mover) Run(ctx context.Context) error {
+	for clock.Sleep(ctx, max(m.cfg.Scale.Clock(policy.ReviewEvery), policy.ShortestLook)) == nil {
+		m.mu.Lock()
+		names := slices.Collect(maps.Keys(m.desktops))
+		m.mu.Unlock()
+		for _, name := range names {
+			m.cfg.Site.At(loop.Low).Do(func() { m.Changed(m.cfg.Site.Agent.State().Desktop(name)) })
+		}
+	}
+	return nil
+}
+
 // Close ends all transfers. Their requests stay in the ledger.
 func (m *Mover) Close() {
 	m.mu.Lock()
@@ -109,7 +126,7 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	var goals map[target]goal
 	hosted := m.hosts(record)
 	if hosted {
-		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Scale)
+		goals = goalsOf(m.cfg.Site.Agent.State(), record, time.Now(), m.cfg.Link.Settings())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -69,7 +69,7 @@ func (s *sender) aim(g goal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was := s.goal
-	if s.goal = g; g.move == was.move && g.worth == was.worth && g.held == was.held {
+	if s.goal = g; g.move == was.move && g.held == was.held && g.idle() == was.idle() && !g.prospect.Surprises(was.prospect, time.Now()) {
 		return
 	}
 	if g.move != was.move {
@@ -113,9 +113,6 @@ func (s *sender) rest(d time.Duration) bool {
 func (s *sender) run() {
 	var last goal
 	for wait := time.Duration(0); s.rest(wait); {
-		if site := s.mover.cfg.Site; s.aimed().worth == ledger.Hinted { // a hint runs out with no change to the ledger
-			site.Do(func() { s.mover.Changed(site.Agent.State().Desktop(s.source.Record.Name)) })
-		}
 		g, err := s.transfer()
 		if err == nil || g.move != last.move {
 			s.retries = policy.Retries{}
@@ -184,6 +181,7 @@ func (s *sender) transfer() (goal, error) {
 func (s *sender) report() ledger.Report {
 	p := s.tracker.describe("")
 	r, cfg := p.Report(), s.mover.cfg
+	r.Ahead = s.refresh.SentAhead()
 	r.FromReplicas, r.ToReplicas = protocol.HostFirst(cfg.Self, cfg.Site.Record(s.source.Record.Name)), p.Destination
 	return r
 }

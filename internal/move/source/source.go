@@ -134,7 +134,7 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	}
 	for v, last := range s.last {
 		if last != nil {
-			s.heat[v].Note(time.Now(), hashtree.Diff(last, now[v]))
+			s.heat[v].Note(time.Now(), s.cfg.Scale, hashtree.Diff(last, now[v]))
 		}
 	}
 	s.last = now

@@ -66,6 +66,16 @@ func (ms *meters) find(key route, to cluster.Node) (m *meter, status policy.Stat
 	return m, status
 }
 
+// UserRate returns the bytes a second that a desktop sends from this node to its users at a site.
+func (l *Link) UserRate(desktop string, site cluster.Site) int64 {
+	l.users.mu.Lock()
+	defer l.users.mu.Unlock()
+	if m := l.users.all[route{desktop: desktop, site: site}]; m != nil {
+		return m.Rate()
+	}
+	return 0
+}
+
 // meterUsers keeps a flow open for each route that is busy, until ctx ends.
 func (l *Link) meterUsers(ctx context.Context) {
 	defer l.users.sweep(func(m *meter) { m.Meter = policy.Meter{} })

@@ -11,7 +11,7 @@ const (
 
 	hintDwell Ticks = 5
 	hintGap   Ticks = 30   // between any two
-	hintLife  Ticks = 3600 // before the same site is hinted again
+	hintLife  Ticks = 1200 // before the same site is hinted again; the cluster forgets a hint in 30 minutes
 )
 
 // An approach tells whether a site is coming closer.

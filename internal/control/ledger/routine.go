@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// routinesSince is the version from which a history has Trips, hints may be passing, and a commute has times.
+const routinesSince = 2
+
+type (
+	// A Hint says that a desktop will probably be asked to move to a site.
+	Hint = policy.Hint
+
+	// A Commute names the sites at which a desktop's user lives and works.
+	Commute = policy.Commute
+)
+
+// trip returns the move as a trip, if it was one.
+func (m *Move) trip() (policy.Trip, bool) {
+	return policy.Trip{From: m.From, To: m.To, Asked: m.Requested, Took: m.Ended.Sub(m.Requested), Bytes: m.Report.Ahead + m.Report.BytesSent},
+		m.Outcome == Arrived && m.From != m.To
+}
+
+// Routine returns what is known of a resident's comings and goings.
+func (d *Desktop) Routine() *policy.Routine {
+	r := &policy.Routine{Site: d.Site}
+	if d.Deletion != nil {
+		return r
+	}
+	r.Trips, r.Hints, r.Commute = slices.Clone(d.Trips), d.Hints, d.Commute
+	for i := range d.Moves {
+		if trip, ok := d.Moves[i].trip(); ok {
+			r.Trips = append(r.Trips, trip)
+		}
+	}
+	return r
+}
+
+// withoutRoutine takes out what a node of an earlier version would drop.
+func (h *History) withoutRoutine() {
+	h.Trips, h.Commute, h.Hints = nil, Commute{Home: h.Commute.Home, Work: h.Commute.Work}, slices.Clone(h.Hints)
+	for i := range h.Hints {
+		h.Hints[i].Passing = false
+	}
+}
+
+// Prepare records a hint.
+type Prepare struct {
+	Name    string
+	Site    cluster.Site
+	Token   pki.TokenID `cbor:",omitzero"`  // of who asks
+	Passing bool        `cbor:",omitempty"` // as a user's own hint always is
+}
+
+func (c Prepare) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if err := t.errIfLost(c.Site); err != nil {
+			return err
+		}
+		if err := c.charge(d, t.now); err != nil {
+			return err
+		}
+		d.Hints = policy.WithHint(d.Hints, Hint{Site: c.Site, Given: t.now, Passing: t.Version >= routinesSince && (c.Passing || !c.Token.IsOperator())})
+		return nil
+	})
+}
+
+// SetCommute replaces a desktop's commute.
+type SetCommute struct {
+	Name    string
+	Commute Commute
+}
+
+func (c SetCommute) needs() int {
+	if c.Commute.LeavesHome != 0 || c.Commute.LeavesWork != 0 {
+		return routinesSince
+	}
+	return firstVersion
+}
+
+func (c SetCommute) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		for _, site := range []cluster.Site{c.Commute.Home, c.Commute.Work} {
+			if err := t.errIfLost(site); err != nil {
+				return err
+			}
+		}
+		d.Commute = c.Commute
+		return nil
+	})
+}
