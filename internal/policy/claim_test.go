@@ -91,7 +91,7 @@ func (r *route) run(d time.Duration) {
 }
 
 func TestAWaitingFlowIsNearlySilentAndYetTakesItsTurnAtOnce(t *testing.T) {
-	r := newRoute(Need{Class: MoveClass, Bytes: 1 << 40}, Need{Class: AheadClass, Bytes: 1 << 30, Worth: 1})
+	r := newRoute(Need{Class: MoveClass, Bytes: 1 << 32}, Need{Class: AheadClass, Bytes: 1 << 30, Worth: 1})
 	r.run(time.Second)
 	before := r.demands[1]
 	for range 120 {

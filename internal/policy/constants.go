@@ -4,30 +4,60 @@ import "time"
 
 // Constants of the user's day. A scenario's time_scale speeds them up, and their type makes sure of that.
 const (
-	// ReviewEvery is how often a host works out again where its desktops are likely to go.
-	ReviewEvery = 15 * Minute
-
 	// OnTime is how soon after its request a move should arrive, unless an operator says otherwise. A commute averages 28 minutes.
 	OnTime = 15 * Minute
 
-	AnnouncedLife = Day
-	passingLife   = 30 * Minute
-	lateBy        = 3 * Hour
+	// A move that will be late goes before copying ahead if the link carries it in smallMove, as it does a regular commuter's,
+	// or if its user's screen takes as much in screenRepaidIn, which is about the rest of a rush.
+	smallMove, screenRepaidIn = Minute / 6, Hour
+
+	// So does one that has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
+	overdueAfter, starvedAfter = 2 * Hour, 4 * Hour
+
+	// ReviewEvery is how often a host works out again where its desktops are likely to go.
+	ReviewEvery = 15 * Minute
+
+	announcedLife = Day         // of an operator's hint, which may be given the evening before
+	passingLife   = 30 * Minute // of a hint from a user on the way, which is about a commute
+	lateBy        = 3 * Hour    // that a user may be, and still be expected to make the usual trip
+
+	// A desktop with no precedent is expected to stay for guessedStay, a long night, and always for guessedLeft more.
+	guessedStay, guessedLeft = 12 * Hour, 2 * Hour
+
+	leastLeft    = 10 * Minute // that a desktop is expected to stay, even when it is due to leave
+	leastWatched = Hour        // over which a desktop's changes are spread, so that its first minutes do not stand for a day
+	longestLook  = 10 * Minute // between two scans; a regular's changes in that time take the link about a second
+	heatFades    = 8 * Hour    // the time in which a page's change comes to count for 1/e; about a workday
 )
 
-// Where a desktop goes next.
+// Where a desktop goes next, and when. These are counts and chances.
 const (
-	keptTrips     = 32
-	passingChance = 0.3
-	weekdayWeight = 8
-	keptHints     = 4
+	keptTrips = 32 // two weeks of commutes, with a few other trips
+	keptHints = 4
 
 	// A desktop is copied ahead to this many sites at most, besides hints and its commute, and to none less likely than leastChance.
 	mostLearned, leastChance = 2, 0.2
 
 	// A trip out of this site counts for this share of the next one. The last trip counts for this much towards going back.
 	tripFading, goingBack = 0.8, 0.75
+
+	weekdayWeight = 8   // of a precedent on the same day of the week, which must outvote the six other days
+	earlyShare    = 0.4 // of precedents that left before the time for which a standby is made ready
+	passingChance = 0.3 // that a user stops at a site that they are coming closer to
+	usefulChance  = 0.5 // below which a copy goes only if the link has nothing better to do
+
+	// After this many late trips in a row, each one more makes a desktop's copies worth so many times as much.
+	fairAfter, fairness = 5, 4
+
+	// A page may change again this many times by chance alone, as each does where small writes are scattered over all memory.
+	chanceRepeats = 1.5
+
+	// A page's chance of lasting counts to this power. Above 1, a page that is likely to be sent twice also pays for the link's time that it wastes.
+	lastingWeight = 3
 )
+
+// lasting is the least chance, for each tier, that its pages stay as they are until the desktop leaves.
+var lasting = [...]float64{0.8, 0.5, 0.2}
 
 // Constants of the network and the machines follow. They are never scaled.
 // Sizes are in bytes, and rates in bytes a second. A "part" is a divisor: 4 means a quarter.
@@ -60,8 +90,16 @@ const (
 
 // The schedule.
 const (
-	// A move that has waited this long ranks as half its size, after twice as long as a third, and so on. So none starves.
-	ageing = 10 * time.Second
+	// Moves are admitted as if they had this share of the link, since shorter ones will be requested meanwhile.
+	plannedShare = 0.8
+
+	cutoverTime = 200 * time.Millisecond // from the end of a move's rounds until it has arrived
+
+	// A move counts as at most so many times shorter for being nearly due.
+	mostUrgency = 1000.0
+
+	dueMargin   = 2 // a lane is widened to so many times the rate that would only just make its move on time
+	starvedPart = 4 // of the link, that a starved move takes from those that can be on time
 
 	// lookahead is how long before its end a flow begins to hand the link to the next. It hides the grant's round trip.
 	lookahead = 40 * time.Millisecond
@@ -69,9 +107,9 @@ const (
 	smallestSharePart = 16 // a flow gets nothing rather than less of the link
 	usersPart         = 4  // what users as a whole keep of the link, while others want it
 
-	// Flows that the link could carry in so long are served up to mostLanes at a time. Nobody waits for a copy ahead, so its bar is higher.
-	shortMove, shortRefresh = time.Second, 4 * time.Second
-	mostLanes               = 8
+	// Flows that the link could carry in so long are served a few at a time. Nobody waits for a copy ahead, so its bar is higher.
+	shortMove, shortRefresh = 2 * time.Second, 4 * time.Second
+	leastLanes, mostLanes   = 3, 8
 
 	// mostSessions is how many transfers may send at once from one node, and to one. A crowd of small ones would otherwise take all its cores.
 	mostSessions = 6
@@ -162,9 +200,10 @@ const (
 	// ShortestLook is the least time between two looks at a desktop. The first few come that quickly, to show which pages keep changing.
 	ShortestLook, firstLooks = time.Second, 4
 
-	scanRate    = 512 << 20 // of memory that a node scans for each desktop, which takes well under 1% of a core
-	longestLook = 15 * time.Second
-	queuedLooks = 8 // times less often, while it waits for the link
+	scanRate       = 512 << 20        // of memory that a node scans for each desktop, which takes well under 1% of a core
+	longestScanGap = 15 * time.Second // however large it is
+	lookPart       = 8                // of the time that a desktop has stayed, or has left, between two looks
+	queuedLooks    = 4                // times less often, while it waits for the link
 
 	// A standby is refreshed once it lacks this many bytes on the link, or this part of the memory's size.
 	leastRefresh, refreshPart = 64 << 10, 4096
@@ -172,8 +211,8 @@ const (
 	refreshPages = 8192        // or this many pages, however little has changed in each: a move would have to read and hash them all
 	confirmEvery = time.Minute // or once its keeper has not been heard for this long, since it may have lost the standby
 
-	// A refresh of this part of the memory's size is worth half as much, for each byte, as a large one.
-	tricklePart = 128
+	// A session costs as much as this part of the memory's size would. So a refresh of that size is worth half as much, for each byte, as a large one.
+	sessionPart = 128
 )
 
 // The pause.

@@ -21,7 +21,7 @@ type Uplink struct {
 // Goodput returns the most that flows are granted.
 func (u Uplink) Goodput() int64 { return goodput(u.Rate) }
 
-func goodput(rate int64) int64 { return max(rate*int64(kGoodput)/1000, 1) }
+func goodput(rate int64) int64 { return max(rate*goodputPerMille/1000, 1) }
 
 // A Class is a kind of traffic.
 type Class uint8

@@ -55,12 +55,12 @@ func (w Warmth) Repeats(now time.Time, scale Scale) float64 {
 	if w.repeats == 0 {
 		return 0
 	}
-	return float64(w.repeats) * math.Exp(-float64(seconds(now)-w.changed)/scale.Clock(DayTime(kFade*float64(Hour))).Seconds())
+	return float64(w.repeats) * math.Exp(-float64(seconds(now)-w.changed)/scale.Clock(heatFades).Seconds())
 }
 
 // Faded returns what a repeat counts for, on average, among those spread evenly over a time.
 func Faded(over time.Duration, scale Scale) float64 {
-	x := max(over.Seconds()/scale.Clock(DayTime(kFade*float64(Hour))).Seconds(), 1e-9)
+	x := max(over.Seconds()/scale.Clock(heatFades).Seconds(), 1e-9)
 	return -math.Expm1(-x) / x
 }
 

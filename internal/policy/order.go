@@ -3,7 +3,6 @@ package policy
 import (
 	"cmp"
 	"container/heap"
-	"math"
 	"slices"
 	"time"
 
@@ -16,14 +15,13 @@ type standing uint8
 const (
 	cuttingOver standing = iota
 	serving              // a user
-	starved              // a move that has waited so long that nothing may pass it
-	tight                // a move that is on time only if it goes now
+	starved              // the one move that has waited longest, if that is very long
 	timely               // a move that can still be on time
 	pressing             // a move that cannot, but whose waiting costs more than its sending
 	late
 )
 
-// A rank orders the flows that someone waits for.
+// A rank orders the flows that someone waits for. The lower goes first.
 type rank struct {
 	standing standing
 	within   float64
@@ -37,86 +35,86 @@ func compareRanks(a, b *entry) int {
 }
 
 // rankWaiting puts the flows that someone waits for in order, and returns how many come before copying ahead.
-//
-// The shortest move goes first, among those that can still be on time behind the shorter ones. One that cannot is
-// late whatever it gets, so it leaves the link to copies that keep others on time. Among late moves, each waits in proportion to its size.
+// Both of a flow's schedulers work from the same figures, so they seldom wait for each other.
 func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
-	room := total
+	room, moves := total, s.scratch[:0]
 	for _, e := range s.waiting {
-		switch e.rank = (rank{timely, float64(e.Bytes)}); e.Class {
+		switch e.Class {
 		case CutoverClass:
-			e.rank.standing = cuttingOver
+			e.rank = rank{cuttingOver, float64(e.Bytes)}
 		case UserClass:
-			e.rank.standing, room = serving, max(room-e.use(), total/2)
+			e.rank, room = rank{standing: serving}, max(room-e.use(), total/2)
+		default:
+			e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e)
 		}
 	}
-	room = int64(float64(room) * kShare)
-	s.byDue = s.byDue[:0]
-	for _, e := range s.waiting {
-		if e.Class != MoveClass {
-			continue
-		}
-		if e.slack = uplink.OnTime - e.Waited - now.Sub(e.heard); OnLink(e.Bytes, room) <= e.slack-time.Duration(kTail*1e9) {
-			s.byDue = append(s.byDue, e)
-		} else {
-			e.rankLate(uplink, total)
-		}
-	}
-	slices.SortFunc(s.byDue, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.slack, b.slack), cmp.Compare(a.Flow.Number, b.Flow.Number))
-	})
-	var kept largest
-	var before int64
-	for _, e := range s.byDue {
-		heap.Push(&kept, e)
-		if before += e.Bytes; kMH > 0 && OnLink(before, room) > e.slack-time.Duration(kTail*1e9) {
-			e := heap.Pop(&kept).(*entry)
-			e.rankLate(uplink, total)
-			before -= e.Bytes
-		}
-	}
-	for _, e := range s.byDue {
-		if e.rank.standing == timely && e.Bytes <= carried(total, uplink.Scale.Clock(DayTime(kCap*float64(Minute)))) {
-			e.rank.within *= max(math.Pow((e.slack.Seconds()-kTail)/uplink.OnTime.Seconds(), kKS), 1/kK)
-		}
-	}
+	rankMoves(moves, uplink, int64(float64(room)*plannedShare))
 	slices.SortFunc(s.waiting, compareRanks)
+	s.scratch = moves
 	first, _ := slices.BinarySearchFunc(s.waiting, late, func(e *entry, at standing) int { return cmp.Compare(e.rank.standing, at) })
 	return first
 }
 
-// compareAhead puts the most expected use for a byte first, and spare copies last.
-func compareAhead(a, b *entry) int {
-	if a.Spare != b.Spare {
-		if a.Spare {
-			return 1
+// slack returns the time that is left for a move's rounds, if it is to be on time.
+func (e *entry) slack(uplink Uplink) time.Duration { return uplink.OnTime - e.waited - cutoverTime }
+
+// rankMoves finds the most moves that can all be on time at a rate, as Moore and Hodgson did: it takes them
+// in the order in which they are due, and gives up the largest so far whenever one would miss.
+//
+// Serving them in that order would keep everyone waiting until the last moment. So the shortest goes first,
+// and a move counts as shorter the nearer it is to being due.
+func rankMoves(moves []*entry, uplink Uplink, rate int64) {
+	slices.SortFunc(moves, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(b.waited, a.waited), cmp.Compare(a.Flow.Number, b.Flow.Number))
+	})
+	var kept largestFirst
+	var bytes int64
+	for _, e := range moves {
+		left := e.slack(uplink).Seconds() / uplink.OnTime.Seconds()
+		e.rank = rank{timely, float64(e.Bytes) * max(left*left*left, 1/mostUrgency)}
+		heap.Push(&kept, e)
+		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
+			largest := heap.Pop(&kept).(*entry)
+			largest.rank, bytes = largest.lateRank(uplink, rate), bytes-largest.Bytes
 		}
-		return -1
 	}
-	return cmp.Or(cmp.Compare(b.Worth, a.Worth), cmp.Compare(a.Flow.Number, b.Flow.Number))
-}
-
-func (e *entry) rankLate(uplink Uplink, total int64) {
-	waited := uplink.OnTime - e.slack
-	e.rank = rank{late, float64(e.Bytes) / (1 + kLateAge*waited.Seconds())}
-	switch {
-	case waited > uplink.Scale.Clock(DayTime(2*kOverdue)*Minute):
-		e.rank.standing = starved
-	case waited > uplink.Scale.Clock(DayTime(kOverdue)*Minute), e.Bytes <= carried(e.Screen, uplink.Scale.Clock(DayTime(kScreen)*Minute)), e.Bytes <= carried(total, lookahead):
-		e.rank.standing = pressing
+	if len(moves) > 0 && moves[0].rank.standing != timely && moves[0].waited > uplink.Scale.Clock(starvedAfter) {
+		moves[0].rank.standing = starved
 	}
 }
 
-// largest is a heap of moves.
-type largest []*entry
+// lateRank ranks a move that will be late whatever it gets. It leaves the link to copies that keep others on time,
+// unless it is small, its user's screen would soon have cost as much, or it has waited long. Each waits in proportion to its size.
+func (e *entry) lateRank(uplink Uplink, rate int64) rank {
+	r, scale := rank{late, float64(e.Bytes) / (time.Second + e.waited).Seconds()}, uplink.Scale
+	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(screenRepaidIn)))
+	if e.Bytes <= small || e.waited > scale.Clock(overdueAfter) {
+		r.standing = pressing
+	}
+	return r
+}
 
-func (h largest) Len() int           { return len(h) }
-func (h largest) Less(i, j int) bool { return h[i].Bytes > h[j].Bytes }
-func (h largest) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *largest) Push(x any)        { *h = append(*h, x.(*entry)) }
+// largestFirst is a heap of moves.
+type largestFirst []*entry
 
-func (h *largest) Pop() any {
+func (h largestFirst) Len() int           { return len(h) }
+func (h largestFirst) Less(i, j int) bool { return h[i].Bytes > h[j].Bytes }
+func (h largestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *largestFirst) Push(x any)        { *h = append(*h, x.(*entry)) }
+
+func (h *largestFirst) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last
+}
+
+// compareAhead puts the most expected use for a byte first, and spare copies last.
+func compareAhead(a, b *entry) int {
+	switch {
+	case a.Spare == b.Spare:
+		return cmp.Or(cmp.Compare(b.Worth, a.Worth), cmp.Compare(a.Flow.Number, b.Flow.Number))
+	case a.Spare:
+		return 1
+	}
+	return -1
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -54,7 +55,10 @@ func (c *counts[K]) add(key K) {
 }
 
 func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
-	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total), lanes: newLanes(total, s.waiting, s.ahead)}
+	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total)}
+	if p.lanes.count(s.waiting, total); uplink.CopyAhead {
+		p.lanes.count(s.ahead, total)
+	}
 	p.left = total - p.users.kept(total)
 	return p
 }
@@ -67,10 +71,20 @@ func (p *plan) offerAll(flows []*entry) {
 	}
 }
 
+// offerLate deals with the moves that wait for some copies ahead, and tells them of that wait.
+func (p *plan) offerLate(flows, behind []*entry) {
+	if len(flows) > 0 && p.uplink.CopyAhead {
+		for _, e := range behind {
+			p.before += e.Bytes
+		}
+	}
+	p.offerAll(flows)
+}
+
 // offerAhead deals with copies ahead until the link is full.
 func (p *plan) offerAhead(flows []*entry) {
-	if p.place > 0 && len(flows) > 0 && kHalf > 1 {
-		held := max(p.left-int64(float64(p.total)/kHalf), 0) // room for the moves' last deltas, which come too suddenly to make way for
+	if p.place > 0 {
+		held := max(p.left-p.total/2, 0) // room for the moves' last deltas, which come too suddenly to make way for
 		p.left -= held
 		defer func() { p.left += held }()
 	}
@@ -119,17 +133,24 @@ func (p *plan) rateFor(e *entry) int64 {
 	}
 	// A flow that is counted as using little is offered little more, since others are offered the same room.
 	rate := min(p.left, max(2*e.use(), p.total/2))
-	if kTaper > 0 && e.Class == AheadClass {
-		return min(rate, max(p.total/mostLanes, int64(float64(e.Bytes)/kTaper)))
-	}
-	if e.short(p.total) {
-		var needed int64
-		if e.Class == MoveClass && e.rank.standing == timely {
-			needed = int64(kTightX * float64(e.Bytes) / max(e.slack.Seconds()-kTail, 0.05))
-		}
-		rate = min(rate, max(p.total/p.lanes.of(e), 2*e.Floor, needed))
+	if lane, narrow := p.lane(e); narrow {
+		rate = min(rate, max(lane, 2*e.Floor))
 	}
 	return rate
+}
+
+// lane returns the most that a flow should have, if it is to leave room for those after it.
+func (p *plan) lane(e *entry) (rate int64, narrow bool) {
+	move := e.Class == MoveClass
+	switch {
+	case move && e.rank.standing == starved && slices.ContainsFunc(p.waiting, func(e *entry) bool { return e.rank.standing == timely }):
+		return p.total / starvedPart, true
+	case !e.short(p.total):
+		return 0, false
+	case move && e.rank.standing == timely:
+		return max(p.total/p.lanes.of(e), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
+	}
+	return p.total / p.lanes.of(e), true
 }
 
 // answer sends a grant if the flow has asked, if its rate or its nearness is news, or if it seems not to have heard that its turn has come.

@@ -10,7 +10,10 @@
 // All tuning constants are in constants.go.
 package policy
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A DayTime is a span of the user's day. It becomes a time.Duration only through a Scale.
 type DayTime time.Duration
@@ -22,11 +25,13 @@ const (
 	Day    = 24 * Hour
 )
 
-// A Scale is how many seconds of the user's day pass in one second of the clock. It is 1, except in the lab.
+// A Scale is how many seconds of the user's day pass in one second of the clock. It is 1, except in the lab. Zero means 1.
 type Scale float64
 
 // Clock returns how long a span of the day takes on the clock.
-func (s Scale) Clock(d DayTime) time.Duration { return time.Duration(float64(d) / float64(s)) }
+func (s Scale) Clock(d DayTime) time.Duration {
+	return time.Duration(float64(d) / float64(cmp.Or(s, 1)))
+}
 
 // OnLink returns how long bytes take at a rate in bytes a second.
 func OnLink(bytes, rate int64) time.Duration {

@@ -8,10 +8,8 @@ import (
 // A Tier groups pages by their chance of lasting until the desktop leaves. The likeliest is zero.
 type Tier uint8
 
-// Fleeting pages are not copied ahead. The tiers that are come before it.
-const Fleeting Tier = 3
-
-var lasting = [Fleeting]float64{kT0, kT1, kT2}
+// Fleeting pages are not copied ahead. The tiers that are come before it, and the last of those only if the link has nothing better to do.
+const Fleeting = Tier(len(lasting))
 
 // An Amount is some pages, and what they take on the link.
 type Amount struct {
@@ -28,20 +26,33 @@ type Bid struct {
 	Need    Need
 }
 
+// A RefreshPhase is what a Refresh is doing.
+type RefreshPhase uint8
+
+// The phases. A look leads from Resting to Bidding and back, and a session from Bidding through Sending to Resting.
+const (
+	Resting RefreshPhase = iota
+	Bidding
+	Sending
+)
+
 // A Refresh decides when to copy a desktop ahead to one site, and which pages wait.
 // At each look its owner calls Look, sorts what the standby lacks by TierOf, and calls Bid.
+//
+// A link that is too small cannot keep every standby fresh, and one that keeps them all equally stale makes everyone late.
+// So a refresh is worth the chance that it is used, over all that its desktop will still cost: the cheapest are finished first.
 type Refresh struct {
 	Scale  Scale
 	Memory int64 // the desktop's, in bytes
 
+	phase      RefreshPhase
 	prospect   Prospect
-	began, now time.Time         // the first look, and the latest
-	left       time.Duration     // until the desktop is expected to leave
-	most       [Fleeting]float64 // repeats, that a page of each tier may have had
+	began, now time.Time // the first look, and the latest
 	looks      int
+	left       time.Duration     // until the desktop is expected to leave
+	repeats    [Fleeting]float64 // the most that a page of each tier has had
 
-	sent      int64 // bytes, in this stay
-	open      bool
+	sent      int64 // bytes, since it began
 	confirmed time.Time
 }
 
@@ -50,19 +61,16 @@ func (r *Refresh) Look(now time.Time, p Prospect) {
 	if r.looks++; r.began.IsZero() {
 		r.began = now
 	}
-	r.now, r.prospect = now, p
-	r.left = max(p.Leaves.Sub(now), r.Scale.Clock(DayTime(kTauMin)*Minute))
-	fade := r.Scale.Clock(DayTime(kFade * float64(Hour))).Seconds()
-	remembered := -fade * math.Expm1(-now.Sub(r.began).Seconds()/fade)
+	r.now, r.prospect, r.left = now, p, max(p.Leaves.Sub(now), r.Scale.Clock(leastLeft))
+	// A page that has changed again n times in the time that is remembered is expected to go on at that rate, at random.
+	watched := now.Sub(r.began)
+	remembered := watched.Seconds() * Faded(watched, r.Scale)
 	for t, chance := range lasting {
-		r.most[t] = -math.Log(chance) * remembered / r.left.Seconds()
-		if kHeavy > 0 {
-			r.most[t] = (1/chance - 1) * remembered / r.left.Seconds()
-		}
+		r.repeats[t] = chanceRepeats - math.Log(chance)*remembered/r.left.Seconds()
 	}
 }
 
-// TierOf sorts a page. No changed page is sent until a few looks have shown which keep changing.
+// TierOf sorts a page. One that has just changed waits until a few looks have shown which keep changing.
 func (r *Refresh) TierOf(w Warmth) Tier {
 	if r.looks < firstLooks && w.recent(r.now) {
 		return Fleeting
@@ -72,96 +80,94 @@ func (r *Refresh) TierOf(w Warmth) Tier {
 
 // Tier sorts a page that has changed again so many times, as Warmth.Repeats counts them.
 func (r *Refresh) Tier(repeats float64) (t Tier) {
-	repeats -= kOffset
-	for t < Fleeting && repeats > r.most[t] {
+	for t < Fleeting && repeats > r.repeats[t] {
 		t++
 	}
 	return t
 }
 
-// Bid returns what to ask for, if a refresh is due.
+// Bid returns what to ask for, if a refresh is due. It chooses the tiers that give most for each byte, with a session's own cost counted in.
 func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
-	var all int64
-	for _, a := range lack {
-		all += a.Bytes
-	}
-	worth := r.prospect.Chance * mib / r.cost(all)
-	if r.prospect.Missed >= int(kMissed) {
-		worth *= math.Pow(4, float64(r.prospect.Missed+1)-kMissed)
-	}
-	if kUrg > 0 {
-		worth /= math.Pow(r.left.Seconds()*float64(r.Scale)/3600+1, kUrg)
+	overhead := float64(r.Memory / sessionPart)
+	if r.phase == Sending {
+		overhead = 1
 	}
 	var sum Amount
 	var useful float64
-	bid.Need = Need{Class: AheadClass, Session: true, Spare: true}
 	for t, a := range lack {
 		sum.Pages, sum.Bytes = sum.Pages+a.Pages, sum.Bytes+a.Bytes
-		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], kGamma)
+		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], lastingWeight)
 		enough := sum.Bytes >= max(leastRefresh, r.Memory/refreshPart) || sum.Pages >= refreshPages
-		overhead := float64(r.Memory) / kTrickle
-		if r.open {
-			overhead = 1
-		}
-		if w := worth * useful / (float64(sum.Bytes) + overhead); t == 0 || enough && !due || kX == 0 && w > bid.Need.Worth {
-			bid.Through, bid.Need.Bytes, bid.Need.Worth, bid.Need.Spare = Tier(t), sum.Bytes, w, float64(t) >= kSpare || r.prospect.Chance < 0.5
-			due = enough
+		if share := useful / (float64(sum.Bytes) + overhead); t == 0 || enough && !due || share > bid.Need.Worth {
+			spare := Tier(t) == Fleeting-1 || r.prospect.Chance < usefulChance
+			bid, due = Bid{Tier(t), Need{Class: AheadClass, Bytes: sum.Bytes, Worth: share, Spare: spare, Session: true}}, enough
 		}
 	}
-	if kY > 0 {
-		return bid, false
+	bid.Need.Worth *= r.worth(r.cost(sum.Bytes))
+	if due = due || r.now.Sub(r.confirmed) >= confirmEvery; r.phase != Sending {
+		if r.phase = Resting; due {
+			r.phase = Bidding
+		}
 	}
-	return bid, due || r.now.Sub(r.confirmed) >= confirmEvery
+	return bid, due
 }
 
-// cost returns the bytes that it should still take to have the desktop arrive.
+// worth returns the trips that a mebibyte should make on time, if the desktop will cost so many bytes in all.
+// One that has been late trip after trip counts for more each time, so that the same heavy users do not lose every day.
+func (r *Refresh) worth(cost float64) float64 {
+	owed := min(max(r.prospect.Missed+1-fairAfter, 0), fairAfter)
+	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * (1 << 20) / cost
+}
+
+// cost returns the bytes that it should still take to have the desktop arrive: what the standby
+// lacks, and what will change until it leaves, at the rate of this stay and the usual one together.
 func (r *Refresh) cost(lacking int64) float64 {
 	p := r.prospect
-	seen, over := float64(r.sent+lacking)+kUsual*float64(p.UsualBytes), r.now.Sub(r.began).Seconds()+kUsual*p.UsualStay.Seconds()
-	rate := seen / max(over, r.Scale.Clock(Hour).Seconds())
-	return float64(lacking) + kFuture*rate*r.left.Seconds() + kSunk*float64(r.sent) + leastRefresh
+	rate := float64(r.sent+lacking+p.UsualBytes) / max(r.now.Sub(r.began)+p.UsualStay, r.Scale.Clock(leastWatched)).Seconds()
+	return float64(lacking+leastRefresh) + rate*r.left.Seconds()
 }
-
-const mib = 1 << 20
 
 // Inquiry returns what to ask for, to learn what a keeper holds.
 func (r *Refresh) Inquiry() Need {
-	return Need{Class: AheadClass, Bytes: InquiryBytes, Worth: r.prospect.Chance * mib / InquiryBytes, Session: true}
+	r.phase = max(r.phase, Bidding)
+	return Need{Class: AheadClass, Bytes: InquiryBytes, Worth: r.worth(InquiryBytes), Spare: r.prospect.Chance < usefulChance, Session: true}
 }
 
 // Opened says that a session has begun. If it breaks off, the keeper may hold less than was sent.
-func (r *Refresh) Opened() { r.confirmed, r.open = time.Time{}, true }
+func (r *Refresh) Opened() { r.phase, r.confirmed = Sending, time.Time{} }
 
 // Sent counts bytes that have been copied ahead.
 func (r *Refresh) Sent(bytes int64) { r.sent += bytes }
 
-// SentAhead returns their sum.
+// Confirmed says that the session has ended well, so that the keeper holds all that was sent.
+func (r *Refresh) Confirmed(now time.Time) { r.confirmed = now }
+
+// Closed says that the refresh holds no session and no place on the link.
+func (r *Refresh) Closed() { r.phase = Resting }
+
+// SentAhead returns the bytes that have been copied ahead.
 func (r *Refresh) SentAhead() int64 { return r.sent }
 
 // Began returns the time of the first look, or zero.
 func (r *Refresh) Began() time.Time { return r.began }
 
-// Closed says that the session has ended well, so that the keeper holds all that was sent.
-func (r *Refresh) Closed(now time.Time) { r.confirmed, r.open = now, false }
-
-// NextLook returns when to look again.
-func (r *Refresh) NextLook(bidding bool) time.Time {
-	if r.looks < firstLooks {
-		return r.now.Add(ShortestLook)
-	}
-	gap := min(time.Duration(float64(min(r.now.Sub(r.began), r.left))/kLookPart), r.Scale.Clock(DayTime(kLookMax)*Minute))
-	gap = max(gap, r.scanTime())
-	if bidding {
-		gap = max(gap, 4*r.scanTime())
+// NextLook returns when to look again: often early in a stay and near its expected end, and never so often that scans cost much.
+func (r *Refresh) NextLook() time.Time {
+	gap := max(min(r.now.Sub(r.began)/lookPart, r.left/lookPart, r.Scale.Clock(longestLook)), r.scanGap())
+	switch {
+	case r.phase != Resting:
+		gap = max(gap, queuedLooks*r.scanGap())
+	case r.looks < firstLooks:
+		gap = ShortestLook
 	}
 	return r.now.Add(gap)
 }
 
-func (r *Refresh) scanTime() time.Duration {
-	return min(max(OnLink(r.Memory, scanRate), ShortestLook), longestLook)
-}
-
 // NextLookOfMove returns when a move that waits for the link should be sized again, given the wait that it was last told to expect.
 func (r *Refresh) NextLookOfMove(last time.Time, wait time.Duration) time.Time {
-	return last.Add(max(queuedLooks*r.scanTime(), wait/2))
+	return last.Add(max(2*queuedLooks*r.scanGap(), wait/2))
+}
+
+func (r *Refresh) scanGap() time.Duration {
+	return min(max(OnLink(r.Memory, scanRate), ShortestLook), longestScanGap)
 }

@@ -110,7 +110,7 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 	}
 	for _, h := range r.Hints {
 		switch age := now.Sub(h.Given); {
-		case !h.Passing && age < scale.Clock(AnnouncedLife):
+		case !h.Passing && age < scale.Clock(announcedLife):
 			p := at(h.Site)
 			p.Chance, p.Announced = 1, true
 		case h.Passing && age < scale.Clock(passingLife) && h.Given.After(r.since()):
@@ -177,7 +177,8 @@ func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
 	for _, days := range [...]DayTime{1, 2, 3, 4, 5, 6, 7, 14} {
 		then := now.Add(-scale.Clock(days * Day))
 		i, _ := slices.BinarySearchFunc(r.Trips, then.Add(-scale.Clock(lateBy)), func(t Trip, at time.Time) int { return t.Asked.Compare(at) })
-		for ; i < len(r.Trips) && r.Trips[i].From != r.Site && r.Trips[i].Asked.Before(then.Add(scale.Clock(lateBy))); i++ { // it had yet to come, or just had
+		for i < len(r.Trips) && r.Trips[i].From != r.Site && r.Trips[i].Asked.Before(then.Add(scale.Clock(lateBy))) {
+			i++ // it had just come, or was about to
 		}
 		if i == len(r.Trips) || r.Trips[i].From != r.Site || i == 0 && r.Trips[0].Asked.Sub(then) > scale.Clock(Day) {
 			continue
@@ -194,9 +195,9 @@ func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
 // leaves returns when to have the standby ready. That is somewhat before the usual time, since too late costs more than too early.
 func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) time.Time {
 	slices.SortFunc(precedents, func(a, b precedent) int { return cmp.Compare(a.after, b.after) })
-	left := weightOf(precedents) * kQuant
+	left := weightOf(precedents) * earlyShare
 	for _, p := range precedents {
-		if left -= p.weight; left < 0 && kLearn > 0 {
+		if left -= p.weight; left < 0 {
 			return now.Add(max(p.after, 0))
 		}
 	}
@@ -206,7 +207,7 @@ func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) tim
 		early := now.Add(-scale.Clock(lateBy))
 		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
 	}
-	return now.Add(max(r.since().Add(scale.Clock(DayTime(kStay*float64(Hour)))).Sub(now), scale.Clock(DayTime(kStayMin*float64(Hour)))))
+	return now.Add(max(r.since().Add(scale.Clock(guessedStay)).Sub(now), scale.Clock(guessedLeft)))
 }
 
 // usualStay returns the means of the stays at this site whose beginning is known.

@@ -25,7 +25,7 @@ type Schedule struct {
 	waiting  []*entry // that someone waits for: cutovers, users and moves
 	ahead    []*entry // in order
 	attended []*entry // that hold a grant, or are owed an answer
-	byDue    []*entry
+	scratch  []*entry
 	swept    clock.Time
 
 	capacity capacity
@@ -43,8 +43,7 @@ type entry struct {
 	attended bool
 	planned  uint64 // the latest plan that has dealt with it
 	rank     rank
-	slack    time.Duration
-	tight    bool
+	waited   time.Duration // as of the latest plan
 }
 
 // Take notes a demand, unless it is out of date or makes no sense.
@@ -146,7 +145,7 @@ func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant {
 	p := newPlan(s, now, uplink, total)
 	p.offerAll(s.waiting[:urgent])
 	p.offerAhead(s.ahead[:useful])
-	p.offerAll(s.waiting[urgent:])
+	p.offerLate(s.waiting[urgent:], s.ahead[:useful])
 	p.offerAhead(s.ahead[useful:])
 	s.attended = slices.DeleteFunc(s.attended, func(e *entry) bool {
 		if !e.Done && e.planned != s.seq {

@@ -12,6 +12,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
+const mib = 1 << 20
+
 var usual = Uplink{Rate: 100 * Mbit, CopyAhead: true, OnTime: 15 * time.Minute, Scale: 1}
 
 // A bench is a schedule, its clock, and the last grant that each flow was sent.
@@ -74,7 +76,7 @@ func TestMovesGoByLeastRemainingAndKnowTheirPlace(t *testing.T) {
 
 func TestAQueueOfShortFlowsRunsInLanes(t *testing.T) {
 	for _, class := range []Class{MoveClass, AheadClass} {
-		for queued, lanes := range map[uint64]uint64{3: 1, 4: 2, 9: 4, 100: mostLanes} {
+		for queued, lanes := range map[uint64]uint64{3: leastLanes, 4: leastLanes, 9: 4, 100: mostLanes} {
 			b := newBench(usual)
 			demands := []Demand{demand(queued, class, 100*mib)}
 			for flow := range queued {
@@ -151,30 +153,6 @@ func TestCopiesAheadGoByExpectedUseForAByte(t *testing.T) {
 	b.after(0, small, likely)
 	require.Positive(t, b.rate(0))
 	require.Zero(t, b.rate(1))
-}
-
-func TestAFirstVisitNeitherHoldsUpSmallMovesNorStarves(t *testing.T) {
-	const size = 3400 * mib
-	b := newBench(usual)
-	visit := demand(0, MoveClass, size)
-	for flow := uint64(1); b.rate(0) == 0; flow++ {
-		require.LessOrEqual(t, visit.Waited, size/(20*mib)*ageing, "it starves")
-		small := demand(flow, MoveClass, 20*mib)
-		b.after(waitingRepeat, visit, small)
-		visit.Waited += waitingRepeat
-		b.Take(b.now, Demand{Flow: small.Flow, Seq: math.MaxUint64, Done: true})
-	}
-	require.Greater(t, visit.Waited, OnLink(size, b.whole()), "small moves went first")
-}
-
-func TestLateFirstVisitsKeepACommuterWaitingOnlyBriefly(t *testing.T) {
-	for _, scale := range []int64{1, 32} { // the lab's, and true size
-		b := newBench(usual)
-		visit, commuter := demand(0, MoveClass, 115*mib*scale), demand(1, MoveClass, 3*mib*scale)
-		visit.Waited, commuter.Waited = 500*time.Second*time.Duration(scale), 14*time.Second*time.Duration(scale)
-		b.after(0, visit, commuter)
-		require.Equal(t, b.whole(), b.rate(1))
-	}
 }
 
 func TestCopyingAheadYieldsAtOnceAndObeysItsSwitch(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 // ledgerTime is how long a site's ledger takes to record something.
 const ledgerTime = 5 * time.Millisecond
 
+// clockChecks is how many times the schedulers of a waiting move plan before it is due, if nothing else makes them. A real one plans all the time.
 const clockChecks = 16
 
 // A desktop is one, with what its host does for it.
@@ -100,7 +101,7 @@ func (d *desktop) ask(r *request, limit time.Duration) {
 		})
 	}
 	d.world.after(ledgerTime, d.aim)
-	for part := range time.Duration(clockChecks) { // nothing else may make the schedulers look at the clock
+	for part := range time.Duration(clockChecks) {
 		d.world.after(d.world.due*(part+1)/clockChecks, func() {
 			if d.pending == r {
 				d.world.replan(&d.site.up)

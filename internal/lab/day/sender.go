@@ -1,7 +1,6 @@
 package day
 
 import (
-	"os"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -26,8 +25,6 @@ type sender struct {
 	round     *round
 	step      timer // the session's opening, or the round's end
 }
-
-var oracle = os.Getenv("ORACLE") != ""
 
 type session uint8
 
@@ -66,6 +63,7 @@ func (s *sender) hangUp() {
 	s.step.stop()
 	s.world.close(s.world.now, s.flow)
 	s.session = closed
+	s.refresh.Closed()
 }
 
 // scan brings the desktop up to date, with what has been sent so far.
@@ -158,16 +156,16 @@ func (s *sender) lookAhead() {
 		return
 	}
 	w.want(w.now, s.flow, bid.Need, w.now)
-	s.look.set(w, s.refresh.NextLook(true).Sub(w.wall()), s.lookAhead)
+	s.look.set(w, s.refresh.NextLook().Sub(w.wall()), s.lookAhead)
 	s.startRound(&round{bytes: float64(bid.Need.Bytes), choice: choices[bid.Through], done: func() {
-		s.refresh.Closed(w.wall())
+		s.refresh.Confirmed(w.wall())
 		s.rest()
 	}})
 }
 
 func (s *sender) rest() {
 	s.hangUp()
-	s.look.set(s.world, max(s.refresh.NextLook(false).Sub(s.world.wall()), policy.ShortestLook), s.lookAhead)
+	s.look.set(s.world, max(s.refresh.NextLook().Sub(s.world.wall()), policy.ShortestLook), s.lookAhead)
 }
 
 // sort returns what goes with each tier, those before it included, and what the standby lacks of each.
@@ -195,13 +193,6 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 }
 
 func (s *sender) tierOf(p *pool, level int, faded float64) policy.Tier {
-	if oracle {
-		rate := p.replaced
-		if p.born > 0 && p.until > s.world.now {
-			rate += p.spread
-		}
-		return s.refresh.Tier(rate * s.world.now.Sub(s.desktop.watched).Seconds() * faded)
-	}
 	return s.refresh.Tier(max(p.seen(level)-1, 0) * faded)
 }
 

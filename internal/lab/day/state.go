@@ -2,8 +2,6 @@ package day
 
 import (
 	"math"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -11,14 +9,6 @@ import (
 
 // A pool's pages are told apart by how many scans have seen them change: none, one, and so on, with all the rest in the last level.
 const levels = 5
-
-var touchK = func() float64 {
-	v, err := strconv.ParseFloat(os.Getenv("TOUCH"), 64)
-	if err != nil {
-		return 1
-	}
-	return v
-}()
 
 type byLevel [levels]float64 // bytes
 
@@ -75,7 +65,7 @@ func (s *state) advance(now clock.Time) {
 			first = min(p.born*spread/p.bytes[0], 1)
 		}
 		if replaced > 0 || first > 0 || p.touched > 0 {
-			s.change(i, first, replaced, -math.Expm1(-p.touched*elapsed*touchK))
+			s.change(i, first, replaced, -math.Expm1(-p.touched*elapsed))
 		}
 	}
 	s.at = now

@@ -21,7 +21,7 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	if err != nil || !due && t.session == nil {
 		return err
 	}
-	turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(true), errReplan)
+	turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(), errReplan)
 	defer cancel()
 	t.want(need)
 	if t.session == nil {
@@ -42,7 +42,7 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	}
 	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth, Spare: need.Spare})
 	if t.session.Part() {
-		s.refresh.Closed(time.Now())
+		s.refresh.Confirmed(time.Now())
 	}
 	lacking := s.mirror.Lacking()
 	s.noteLag(t.plan.made, lacking.Len())

@@ -77,6 +77,7 @@ func (t *transfer) close() {
 		t.sender.mover.sessions.Add(-1)
 	}
 	t.sender.tracker.follow(nil)
+	t.sender.refresh.Closed()
 	t.flow.Close()
 }
 

@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// A script drives a move over a path of 40 ms.
+type script struct {
+	Move
+	t   require.TestingT
+	now time.Time
+}
+
+func (s *script) step(bytes int64, prepared, answered bool) Action {
+	const trip = 40 * time.Millisecond
+	s.now = s.now.Add(sprintGap)
+	o := outlookOf(bytes, trip)
+	o.At, o.Echo, o.Answered = s.now, trip, answered
+	s.Observe(o)
+	action, err := s.Next(s.now, prepared, true)
+	require.NoError(s.t, err)
+	return action
+}
+
+func TestAMoveGoesThroughItsPhases(t *testing.T) {
+	s := &script{t: t, now: morning}
+	require.Equal(t, SendRound, s.step(100*mib, false, false))
+	require.Equal(t, MoveClass, s.Need(mib).Class)
+	require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
+	require.Equal(t, SendSprint, s.step(mib/8, false, false))
+	require.Equal(t, CutoverClass, s.Need(mib).Class)
+	require.Equal(t, SendSprint, s.step(4096, false, true), "the destination has yet to open the attempt")
+	require.Equal(t, SendRound, s.step(50*mib, true, true), "a burst of writes is too much for a sprint")
+	require.Equal(t, Attempting, s.Phase())
+	require.Equal(t, SendSprint, s.step(4096, true, true), "only a sprint can show a lull")
+	require.Equal(t, Pause, s.step(4096, true, true))
+
+	require.NoError(t, s.Stayed(s.now, 1, errors.New("READY was late")))
+	for paused := s.now; s.step(4096, false, false) != OpenAttempt; {
+		require.Equal(t, Retrying, s.Phase())
+		require.LessOrEqual(t, s.now.Sub(paused), betweenPauses)
+	}
+	require.ErrorContains(t, s.Stayed(s.now, mostPauses, errors.New("READY was late")), "20 pauses left the desktop where it was; the last: READY was late")
+}
+
+func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := &script{t: t, now: morning}
+		var open bool
+		var paused time.Time
+		for range 100 {
+			prepared := open && rapid.Bool().Draw(t, "prepared")
+			switch s.step(int64(1)<<rapid.IntRange(10, 22).Draw(t, "log bytes"), prepared, rapid.Bool().Draw(t, "answered")) {
+			case OpenAttempt:
+				require.False(t, open)
+				open = true
+			case SendSprint:
+				require.True(t, open)
+			case Pause:
+				require.True(t, prepared)
+				require.Less(t, s.ready(), ReadyDeadline)
+				require.Greater(t, s.now.Sub(paused), betweenPauses)
+				require.NoError(t, s.Stayed(s.now, 1, errors.New("no")))
+				open, paused = false, s.now
+			}
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package policy
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// At true size, in bytes.
+const commuter, heavyDay, firstVisit = 30 * mib, 1300 * mib, 3400 * mib
+
+func waiting(flow uint64, bytes int64, waited time.Duration) Demand {
+	d := demand(flow, MoveClass, bytes)
+	d.Waited = waited
+	return d
+}
+
+func first(t *testing.T, demands ...Demand) uint64 {
+	b := newBench(usual)
+	b.after(0, demands...)
+	served := slices.IndexFunc(demands, func(d Demand) bool { return b.rate(d.Flow.Number) > b.whole()/2 })
+	require.GreaterOrEqual(t, served, 0)
+	return demands[served].Flow.Number
+}
+
+func TestAMoveThatCannotBeOnTimeWaitsOnlyForUsefulCopies(t *testing.T) {
+	visit, useful, spare := waiting(0, firstVisit, 12*time.Minute), demand(1, AheadClass, 500*mib), demand(2, AheadClass, 500*mib)
+	spare.Spare, spare.Worth = true, 100
+	require.EqualValues(t, 1, first(t, visit, useful, spare))
+	require.EqualValues(t, 0, first(t, visit, spare))
+	require.EqualValues(t, 0, first(t, waiting(0, firstVisit, time.Minute), useful), "it can still be on time")
+	require.EqualValues(t, 0, first(t, waiting(0, commuter, time.Hour), useful), "it is small")
+	require.EqualValues(t, 0, first(t, waiting(0, firstVisit, 3*time.Hour), useful), "it has waited out the rush")
+
+	b := newBench(usual)
+	b.after(0, visit, useful)
+	require.Equal(t, OnLink(useful.Bytes, b.whole()), b.granted[0].Wait)
+}
+
+func TestAScreenMakesALateMoveWorthFinishing(t *testing.T) {
+	move, useful := waiting(0, 400*mib, time.Hour), demand(1, AheadClass, 500*mib)
+	require.EqualValues(t, 1, first(t, move, useful))
+	move.Screen = Mbit
+	require.EqualValues(t, 0, first(t, move, useful))
+}
+
+func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, time.Minute), waiting(1, commuter, 0)))
+	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, commuter, 0)))
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 14*time.Minute), waiting(1, commuter, 0)), "it is too late for that")
+}
+
+func TestLateMovesNeitherStarveNorMakeOthersLate(t *testing.T) {
+	demands := []Demand{waiting(0, commuter, 0)}
+	for flow := range uint64(20) {
+		demands = append(demands, waiting(1+flow, firstVisit, 3*time.Hour+time.Duration(flow)*time.Second))
+	}
+	require.EqualValues(t, 0, first(t, demands...))
+	b := newBench(usual)
+	b.after(0, demands...)
+	b.after(0, waiting(7, firstVisit, 5*time.Hour), waiting(8, firstVisit, 6*time.Hour))
+	require.Equal(t, b.whole()/starvedPart, b.rate(8))
+	require.Equal(t, b.whole()-b.rate(8), b.rate(0))
+}
+
+func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const rate = 10 * mib
+		var moves []*entry
+		for flow := range rapid.IntRange(0, 8).Draw(t, "moves") {
+			e := &entry{Demand: demand(uint64(flow), MoveClass, rapid.Int64Range(1, 5000).Draw(t, "MiB")*mib)}
+			e.waited = time.Duration(rapid.IntRange(0, 1000).Draw(t, "waited")) * time.Second
+			moves = append(moves, e)
+		}
+		rankMoves(moves, usual, rate)
+		require.True(t, slices.IsSortedFunc(moves, func(a, b *entry) int { return cmp.Compare(b.waited, a.waited) }))
+		fits := func(set uint) bool {
+			var bytes int64
+			for i, e := range moves {
+				if set>>i&1 == 1 {
+					if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(usual) {
+						return false
+					}
+				}
+			}
+			return true
+		}
+		var admitted uint
+		for i, e := range moves {
+			if e.rank.standing == timely {
+				admitted |= 1 << i
+			}
+		}
+		require.True(t, fits(admitted))
+		for set := range uint(1) << len(moves) {
+			require.False(t, fits(set) && bits.OnesCount(set) > bits.OnesCount(admitted), "%b beats %b", set, admitted)
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// looked returns a refresh of a desktop that came at morning and leaves in so long, after hourly looks until then.
+func looked(stayed, left time.Duration, p Prospect) *Refresh {
+	r := &Refresh{Memory: 8 << 30}
+	p.Leaves = morning.Add(stayed + left)
+	for at := time.Duration(0); at <= stayed; at += time.Hour {
+		r.Look(morning.Add(at), p)
+	}
+	r.Confirmed(morning.Add(stayed))
+	return r
+}
+
+func lacking(mibs ...int64) (lack Lack) {
+	for t, size := range mibs {
+		lack[t] = Amount{Pages: int(size), Bytes: size * mib}
+	}
+	return lack
+}
+
+func worthOf(t *testing.T, r *Refresh, lack Lack) float64 {
+	bid, due := r.Bid(lack)
+	require.True(t, due)
+	return bid.Need.Worth
+}
+
+var sure = Prospect{Chance: 1}
+
+func TestTheCheapestDayGoesFirstAndNotTheSmallestRefresh(t *testing.T) {
+	light, heavy := looked(4*time.Hour, 4*time.Hour, sure), looked(4*time.Hour, 4*time.Hour, sure)
+	require.Greater(t, worthOf(t, light, lacking(150)), worthOf(t, heavy, lacking(600)))
+	heavy.Sent(550 * mib)
+	require.Greater(t, worthOf(t, light, lacking(150)), worthOf(t, heavy, lacking(50)))
+	require.Greater(t, worthOf(t, looked(4*time.Hour, time.Hour, sure), lacking(150)), worthOf(t, looked(4*time.Hour, 60*time.Hour, sure), lacking(150)),
+		"one that stays for the weekend can wait")
+}
+
+func TestAUserWhoIsAlwaysLateGetsATurn(t *testing.T) {
+	light := worthOf(t, looked(4*time.Hour, 4*time.Hour, sure), lacking(200))
+	heavy := func(missed int) float64 {
+		return worthOf(t, looked(4*time.Hour, 4*time.Hour, Prospect{Chance: 1, Missed: missed}), lacking(1000))
+	}
+	require.Less(t, heavy(fairAfter-1), light)
+	require.Greater(t, heavy(fairAfter+1), light)
+}
+
+func TestAPageThatRecursWaitsUntilItsDesktopIsAboutToLeave(t *testing.T) {
+	const stayed = 6 * time.Hour
+	changedEvery := func(gap time.Duration) (w Warmth) {
+		for at := time.Duration(0); at < stayed; at += gap {
+			w = w.Changed(morning.Add(at), 1)
+		}
+		return w
+	}
+	once, hourly, always := changedEvery(day), changedEvery(time.Hour), changedEvery(time.Minute)
+	early, late := looked(stayed, 6*time.Hour, sure), looked(stayed, 10*time.Minute, sure)
+	require.Equal(t, []Tier{0, Fleeting, Fleeting}, []Tier{early.TierOf(once), early.TierOf(hourly), early.TierOf(always)})
+	require.Equal(t, []Tier{0, 0, Fleeting}, []Tier{late.TierOf(once), late.TierOf(hourly), late.TierOf(always)})
+}
+
+func TestDoubtfulPagesAndUnlikelySitesGetOnlySpareTime(t *testing.T) {
+	bid := func(p Prospect, lack Lack) Bid {
+		bid, due := looked(4*time.Hour, 4*time.Hour, p).Bid(lack)
+		require.True(t, due)
+		return bid
+	}
+	require.Equal(t, Tier(0), bid(sure, lacking(100, 100, 100)).Through)
+	require.False(t, bid(sure, lacking(100, 100, 100)).Need.Spare)
+	require.True(t, bid(sure, lacking(0, 0, 100)).Need.Spare)
+	require.True(t, bid(Prospect{Chance: passingChance}, lacking(100)).Need.Spare)
+}
+
+func TestAStandbyThatLacksNothingIsOnlyConfirmed(t *testing.T) {
+	r := looked(4*time.Hour, 4*time.Hour, sure)
+	_, due := r.Bid(Lack{})
+	require.False(t, due)
+	r.Opened() // and the session breaks off
+	r.Closed()
+	_, due = r.Bid(Lack{})
+	require.True(t, due)
+	r.Confirmed(r.now)
+	r.Look(r.NextLook(), sure)
+	_, due = r.Bid(Lack{})
+	require.True(t, due, "a minute has passed")
+}
