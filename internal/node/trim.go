@@ -18,9 +18,10 @@ const (
 	// Moves come in rushes, and each would pay to get back what a trim after the last had given away.
 	quietFor = 15 * time.Second
 
-	// A daemon that allocates so much in a second, as under heavy disk writes, gets more room between collections.
-	busyAbove = 32 << 20
-	busyRoom  = 128 << 20
+	// A daemon that allocates this part of its live heap in a second, as it does while it copies ahead, would spend a fifth of
+	// its time on collections. It gets at least busyRoom between them.
+	busyPart = 50
+	busyRoom = 128 << 20
 
 	// So does one whose bulk work has less than this share. A collection takes several hundred milliseconds on a
 	// machine that is short of cores, and holds up whatever allocates meanwhile.
@@ -41,19 +42,24 @@ func trimMemory(ctx context.Context, moving func() bool) error {
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
 	}
 	growth, next, allocated := 0, time.Now(), uint64(0)
-	var moved time.Time
+	var moved, busied time.Time
 	for clock.Sleep(ctx, time.Second) == nil {
 		metrics.Read(heap)
+		live := max(heap[3].Value.Uint64(), trimAbove)
 		if moving() {
 			moved = time.Now()
 		}
-		was, roomy := growth, 100*int(busyRoom/max(heap[3].Value.Uint64(), trimAbove))
-		if growth = growthTrimmed; pace.Share() < calmShare {
-			moved, growth = time.Now(), max(growthUsual, roomy)
-		} else if time.Since(moved) < quietFor || heap[0].Value.Uint64()+heap[1].Value.Uint64() < trimAbove {
+		if heap[2].Value.Uint64()-allocated > live/busyPart || pace.Share() < calmShare {
+			busied = time.Now()
+		}
+		was := growth
+		switch {
+		case time.Since(busied) < trimEvery:
+			growth = growthUsual * max(1, int(busyRoom/live))
+		case time.Since(moved) < quietFor || heap[0].Value.Uint64()+heap[1].Value.Uint64() < trimAbove:
 			growth = growthUsual
-		} else if heap[2].Value.Uint64()-allocated > busyAbove {
-			growth = max(growth, roomy)
+		default:
+			growth = growthTrimmed
 		}
 		allocated = heap[2].Value.Uint64()
 		if growth != was { // setting it stops the world

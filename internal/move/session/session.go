@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -334,6 +335,7 @@ func (s *Session) ask(frame any) (any, error) {
 			if _, more := answer.(protocol.Working); !more {
 				return answer, nil
 			}
+			s.flow.Revise(-math.MaxInt64) // it can send nothing meanwhile, and the receiver may need the link for a layer
 		case <-time.After(protocol.SilentAtMost):
 			return nil, fmt.Errorf("%s does not answer", s.stream.to)
 		case <-s.ctx.Done():
