@@ -11,7 +11,8 @@ import (
 // have a core to spare. If so, the caller must call release once the round has ended.
 func (t *transfer) takeDense() (release func(), ok bool) {
 	s := t.sender
-	until := time.Since(s.created) // a standby that has been kept for an hour will probably be for another
+	// The time of leaving may be a guess, and a standby that has only just been asked for may be wanted at once.
+	until := min(time.Until(t.goal.prospect.Leaves), time.Since(s.created))
 	if !t.takesDense || !policy.HasTime(t.plan.bytes(), until, s.mover.cfg.Scale) || !parallel.Idle() {
 		return nil, false
 	}
