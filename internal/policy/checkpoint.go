@@ -11,6 +11,7 @@ import (
 type Checkpoints struct {
 	made  time.Time // the last, or else when the desktop began to run here
 	tried time.Time // the last that was made or had the link to itself
+	next  bool      // it bids at the next look
 }
 
 // NewCheckpoints begins at a desktop's start or arrival. The site that it has just left has one already.
@@ -24,6 +25,23 @@ func NewCheckpoints(now time.Time, justLeft bool) Checkpoints {
 // Due reports whether a standby that lacks so many blocks should ask for idle link time. The more they are, the longer they wait.
 func (c *Checkpoints) Due(now time.Time, blocks int) bool {
 	return blocks > 0 && now.Sub(c.tried) >= min(max(OnLink(int64(blocks)*page.Size, checkpointRate), soonestCheckpoint), latestCheckpoint)
+}
+
+// Refreshed says that a refresh has left so many blocks. If a checkpoint is due it bids next, since a refresh may be due at every look.
+func (c *Checkpoints) Refreshed(now time.Time, blocks int) { c.next = c.Due(now, blocks) }
+
+// Wait returns how long to wait for the next look, given how long a refresh would.
+func (c *Checkpoints) Wait(refresh time.Duration) time.Duration {
+	if c.next {
+		return ShortestLook
+	}
+	return refresh
+}
+
+// TakeTurn reports whether this look is the one at which it bids before a refresh.
+func (c *Checkpoints) TakeTurn() (turn bool) {
+	turn, c.next = c.next, false
+	return turn
 }
 
 // Need returns what to ask for. Every other copy ahead is worth more.

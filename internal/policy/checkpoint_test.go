@@ -38,3 +38,16 @@ func TestCheckpointsTakeOnlyATrickleOfABusyLink(t *testing.T) {
 		require.Zero(t, c.Need(blocks).Worth)
 	}
 }
+
+func TestACheckpointThatIsDueBidsOnceStraightAfterARefresh(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	c := NewCheckpoints(start, true)
+	c.Refreshed(start.Add(soonestCheckpoint/2), 10)
+	require.Equal(t, time.Hour, c.Wait(time.Hour))
+	require.False(t, c.TakeTurn())
+
+	c.Refreshed(start.Add(soonestCheckpoint), 10)
+	require.Equal(t, ShortestLook, c.Wait(time.Hour))
+	require.True(t, c.TakeTurn())
+	require.False(t, c.TakeTurn())
+}

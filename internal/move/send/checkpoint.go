@@ -10,14 +10,16 @@ import (
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-// orCheckpoint returns a refresh's need if that is due. Otherwise, if a checkpoint is, it makes that all the transfer's work.
+// orCheckpoint returns a refresh's need if that is due, unless it is the checkpoint's turn.
+// Otherwise, if a checkpoint is due, it makes that all the transfer's work.
 func (t *transfer) orCheckpoint(refresh policy.Need, due bool) (policy.Need, bool) {
-	if t.levelling = false; due {
+	first := t.sender.checkpoints.TakeTurn()
+	if t.levelling = false; due && !first {
 		return refresh, true
 	}
 	blocks := t.sender.mirror.BlocksLacking()
 	if t.levelling = t.sender.checkpoints.Due(time.Now(), blocks); !t.levelling {
-		return refresh, false
+		return refresh, due
 	}
 	t.plan = plan{made: t.plan.made}
 	return t.sender.checkpoints.Need(blocks), true
@@ -33,6 +35,7 @@ func (t *transfer) checkpoint(ctx context.Context) error {
 		batches, limit = 2*blocks/policy.CheckpointBatch+2, policy.CheckpointBatch
 		s.checkpoints.Granted(time.Now())
 	} else if blocks > spare || !s.mirror.Covers(protocol.Disk) {
+		s.checkpoints.Refreshed(time.Now(), blocks)
 		return nil
 	}
 	for made := false; !made && batches > 0; batches-- {

@@ -123,7 +123,7 @@ func (s *sender) run() {
 		case errors.Is(err, context.Canceled):
 			wait = 0
 		case err == nil:
-			wait = max(time.Until(s.refresh.NextLook()), policy.ShortestLook)
+			wait = s.checkpoints.Wait(max(time.Until(s.refresh.NextLook()), policy.ShortestLook))
 		default:
 			wait = s.failed(g, err)
 		}
