@@ -136,7 +136,8 @@ func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (
 	}
 	s.crowd.awaitMove(ctx)
 	return atDesktop(ctx, s, peer.PrepareMove, q, func() (*apiv1.PrepareMoveResponse, error) {
-		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id, Passing: q.GetPassing()})
+		passing := q.GetPassing() || q.Passing == nil && !callerOf(ctx).id.IsOperator()
+		return &apiv1.PrepareMoveResponse{}, s.change(ctx, q, ledger.Prepare{Name: q.GetName(), Site: site, Token: callerOf(ctx).id, Passing: passing})
 	})
 }
 

@@ -14,13 +14,13 @@ func newPrepareCommand() *cobra.Command {
 		Short: "Copy a desktop ahead to a site that it will soon move to",
 		Long: `Hint that a desktop will soon be asked to move to a site.
 
-For the next 12 hours, or until it gets there, idle link time keeps a standby of it fresh at that site.
+For the next 24 hours, or until it gets there, idle link time keeps a standby of it fresh at that site.
 Sites that a desktop has moved between before need no hint.`,
 		Example: "  driftdesk prepare alice downtown",
 		Args:    takes("NAME", "SITE"),
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		if _, err := api.PrepareMove(cmd.Context(), &apiv1.PrepareMoveRequest{Name: args[0], Site: args[1]}); err != nil {
+		if _, err := api.PrepareMove(cmd.Context(), &apiv1.PrepareMoveRequest{Name: args[0], Site: args[1], Passing: new(false)}); err != nil {
 			return err
 		}
 		show.Line(cmd.OutOrStdout(), "%s will be copied ahead to %s", args[0], args[1])

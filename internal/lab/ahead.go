@@ -58,7 +58,7 @@ func (r *run) giveHint(ctx context.Context, request scenario.Request, hint scena
 	defer cancel()
 	var site cluster.Site
 	d.locked(func() { site = r.plan.HintedSite(request, hint, d.site, d.resolve(request.To)) })
-	if _, err := ask(ctx, r, d.where, api.PrepareMove, &apiv1.PrepareMoveRequest{Name: d.ID, Site: string(site), Passing: hint.Wrong > 0}); err != nil {
+	if _, err := ask(ctx, r, d.where, api.PrepareMove, &apiv1.PrepareMoveRequest{Name: d.ID, Site: string(site), Passing: new(hint.Wrong > 0)}); err != nil {
 		r.log.Info("a hint was dropped", "desktop", d.Name, "site", site, "error", err)
 	}
 }

@@ -8489,8 +8489,8 @@ type PrepareMoveRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// The user is only coming closer to the site, and may pass it. Such a hint ends when the desktop arrives anywhere, or in 30 minutes.
-	// A hint that is given with a user's token is always passing.
-	Passing       bool   `protobuf:"varint,3,opt,name=passing,proto3" json:"passing,omitempty"`
+	// Any other lasts a day. If this is not set, it is true for a user's token and false for an operator.
+	Passing       *bool  `protobuf:"varint,3,opt,name=passing,proto3,oneof" json:"passing,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8541,8 +8541,8 @@ func (x *PrepareMoveRequest) GetSite() string {
 }
 
 func (x *PrepareMoveRequest) GetPassing() bool {
-	if x != nil {
-		return x.Passing
+	if x != nil && x.Passing != nil {
+		return *x.Passing
 	}
 	return false
 }
@@ -12602,12 +12602,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"<\n" +
 	"\x12CancelMoveResponse\x12&\n" +
-	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"j\n" +
+	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"{\n" +
 	"\x12PrepareMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
-	"\apassing\x18\x03 \x01(\bR\apassing\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
+	"\apassing\x18\x03 \x01(\bH\x00R\apassing\x88\x01\x01\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
+	"\n" +
+	"\b_passing\"\x15\n" +
 	"\x13PrepareMoveResponse\"{\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
@@ -13461,6 +13463,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[117].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

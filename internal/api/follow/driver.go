@@ -129,7 +129,7 @@ func (h *driver) use(ctx context.Context, site cluster.Site) {
 }
 
 func (h *driver) hint(ctx context.Context, site cluster.Site) {
-	_, err := h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site), Passing: true})
+	_, err := h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site), Passing: new(true)})
 	h.report(ctx, func() {
 		if err != nil {
 			h.policy.HintDeclined(site, h.ticks(client.RetryAfter(err)))

@@ -52,8 +52,8 @@ func (h *History) withoutRoutine() {
 type Prepare struct {
 	Name    string
 	Site    cluster.Site
-	Token   pki.TokenID `cbor:",omitzero"`  // of who asks
-	Passing bool        `cbor:",omitempty"` // as a user's own hint always is
+	Token   pki.TokenID `cbor:",omitzero"` // of who asks
+	Passing bool        `cbor:",omitempty"`
 }
 
 func (c Prepare) apply(t *txn) error {
@@ -64,7 +64,7 @@ func (c Prepare) apply(t *txn) error {
 		if err := c.charge(d, t.now); err != nil {
 			return err
 		}
-		d.Hints = policy.WithHint(d.Hints, Hint{Site: c.Site, Given: t.now, Passing: t.Version >= routinesSince && (c.Passing || !c.Token.IsOperator())})
+		d.Hints = policy.WithHint(d.Hints, Hint{Site: c.Site, Given: t.now, Passing: t.Version >= routinesSince && c.Passing})
 		return nil
 	})
 }
