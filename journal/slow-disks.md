@@ -69,8 +69,9 @@ sick-disks.toml, each seed on its own 8-core machine.
 | Any two replicas, and ailments | 0 | 13.5, 3.5, 3.3 s |
 | The same, with the new sender | 0 | 2.9, 3.4, 3.3 s |
 | Any session leaves an ailing keeper, and the fault ends when it should (b37e7d2) | 0 | 0.84, 0.71, 0.85 s |
+| A later build, with the rule for failed attempts (f59ac9f) | 0 | 1.52, 0.69, 1.72 s |
 
-faults.toml met its goals on the three seeds at b37e7d2. In the build before, seed 3 had one wait of 0.67 s, at a site whose three nodes were repairing a layer. Each flushed the whole file at its end.
+faults.toml met its goals on the three seeds at both of those commits. In an earlier build, seed 3 had one wait of 0.67 s, at a site whose three nodes were repairing a layer. Each flushed the whole file at its end.
 Layers are now synced as they are written. I did not prove that this was the cause.
 
 The same desktops then ran on seven 2-core machines, with an eighth for `lab drive`, and the faults were real. `docs/performance.md` has the figures. One finding there was not the product's:
