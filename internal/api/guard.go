@@ -64,6 +64,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceSearchDesktopsProcedure:   {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceListMovesProcedure:        {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceReportRushProcedure:       {role: pki.Viewer, anytime: true},
+	apiv1.DriftdeskServiceMeasureRushProcedure:      {role: pki.Viewer},
 	apiv1.DriftdeskServiceListStandbysProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceGetImageSkewProcedure:     {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceListLayersProcedure:       {role: pki.Viewer},

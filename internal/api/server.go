@@ -80,6 +80,9 @@ type Config struct {
 	// UnsafeCopies returns how many copies of desktops' memory the site might lose if this node stopped now.
 	UnsafeCopies func() int
 
+	// Usage returns what a desktop that this node hosts asks of the link.
+	Usage func(desktop string) send.Usage
+
 	// Load returns what the uplink carries, if this node schedules it.
 	Load func() (out, in policy.Load, ok bool)
 

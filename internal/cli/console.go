@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/console"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/lab/forecast"
 )
 
 func newConsoleCommand() *cobra.Command {
@@ -36,6 +37,6 @@ A link works once, and another is printed when it has been used.`,
 			return err
 		}
 		show.Line(cmd.ErrOrStderr(), "Open the latest link in a browser on this machine. Each works once. Ctrl-C ends the console.")
-		return console.Relay(cmd.Context(), listener, api, func(link string) { show.Line(cmd.OutOrStdout(), "%s", link) })
+		return console.Relay(cmd.Context(), listener, api, forecast.Service{Cluster: api}, func(link string) { show.Line(cmd.OutOrStdout(), "%s", link) })
 	})
 }

@@ -36,7 +36,7 @@ where it was.`,
 	output := jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		if *dryRun {
-			return forecast(cmd, api, args[0], args[1], output)
+			return forecastMove(cmd, api, args[0], args[1], output)
 		}
 		request := &apiv1.RequestMoveRequest{Id: cmp.Or(*id, client.NewID()), Name: args[0], To: args[1]}
 		answer, err := api.RequestMove(cmd.Context(), request)

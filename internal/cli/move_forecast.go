@@ -12,8 +12,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
-// forecast is "move --dry-run". It fails as the move would, if that would be refused.
-func forecast(cmd *cobra.Command, api *client.Client, name, to string, output printer) error {
+// forecastMove is "move --dry-run". It fails as the move would, if that would be refused.
+func forecastMove(cmd *cobra.Command, api *client.Client, name, to string, output printer) error {
 	f, err := api.ForecastMove(cmd.Context(), &apiv1.ForecastMoveRequest{Name: name, To: to})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 
 func newRushCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rush", Short: "See whether moves are on time, and which links are too small"}
-	cmd.AddCommand(newRushReportCommand())
+	cmd.AddCommand(newRushForecastCommand(), newRushReportCommand())
 	return cmd
 }
 

@@ -22,6 +22,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// DriftdeskServiceName is the fully-qualified name of the DriftdeskService service.
 	DriftdeskServiceName = "driftdesk.v1.DriftdeskService"
+	// ForecastServiceName is the fully-qualified name of the ForecastService service.
+	ForecastServiceName = "driftdesk.v1.ForecastService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -52,6 +54,9 @@ const (
 	// DriftdeskServiceReportRushProcedure is the fully-qualified name of the DriftdeskService's
 	// ReportRush RPC.
 	DriftdeskServiceReportRushProcedure = "/driftdesk.v1.DriftdeskService/ReportRush"
+	// DriftdeskServiceMeasureRushProcedure is the fully-qualified name of the DriftdeskService's
+	// MeasureRush RPC.
+	DriftdeskServiceMeasureRushProcedure = "/driftdesk.v1.DriftdeskService/MeasureRush"
 	// DriftdeskServiceListStandbysProcedure is the fully-qualified name of the DriftdeskService's
 	// ListStandbys RPC.
 	DriftdeskServiceListStandbysProcedure = "/driftdesk.v1.DriftdeskService/ListStandbys"
@@ -226,6 +231,9 @@ const (
 	// DriftdeskServiceRecoverSiteProcedure is the fully-qualified name of the DriftdeskService's
 	// RecoverSite RPC.
 	DriftdeskServiceRecoverSiteProcedure = "/driftdesk.v1.DriftdeskService/RecoverSite"
+	// ForecastServiceForecastRushProcedure is the fully-qualified name of the ForecastService's
+	// ForecastRush RPC.
+	ForecastServiceForecastRushProcedure = "/driftdesk.v1.ForecastService/ForecastRush"
 )
 
 // DriftdeskServiceClient is a client for the driftdesk.v1.DriftdeskService service.
@@ -244,6 +252,8 @@ type DriftdeskServiceClient interface {
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	// Sums up the moves that were requested in a span of time, and what each uplink carried in it.
 	ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error)
+	// Returns what a forecast of the rush starts from.
+	MeasureRush(context.Context, *MeasureRushRequest) (*MeasureRushResponse, error)
 	// Says which other sites hold a copy of a desktop, and how far behind each is.
 	ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error)
 	// Says which nodes lack which layers, of every image that a site names or a desktop uses.
@@ -412,6 +422,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceReportRushProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("ReportRush")),
+			connect.WithClientOptions(opts...),
+		),
+		measureRush: connect.NewClient[MeasureRushRequest, MeasureRushResponse](
+			httpClient,
+			baseURL+DriftdeskServiceMeasureRushProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("MeasureRush")),
 			connect.WithClientOptions(opts...),
 		),
 		listStandbys: connect.NewClient[ListStandbysRequest, ListStandbysResponse](
@@ -774,6 +790,7 @@ type driftdeskServiceClient struct {
 	searchDesktops    *connect.Client[SearchDesktopsRequest, SearchDesktopsResponse]
 	listMoves         *connect.Client[ListMovesRequest, ListMovesResponse]
 	reportRush        *connect.Client[ReportRushRequest, ReportRushResponse]
+	measureRush       *connect.Client[MeasureRushRequest, MeasureRushResponse]
 	listStandbys      *connect.Client[ListStandbysRequest, ListStandbysResponse]
 	getImageSkew      *connect.Client[GetImageSkewRequest, GetImageSkewResponse]
 	listLayers        *connect.Client[ListLayersRequest, ListLayersResponse]
@@ -887,6 +904,15 @@ func (c *driftdeskServiceClient) ListMoves(ctx context.Context, req *ListMovesRe
 // ReportRush calls driftdesk.v1.DriftdeskService.ReportRush.
 func (c *driftdeskServiceClient) ReportRush(ctx context.Context, req *ReportRushRequest) (*ReportRushResponse, error) {
 	response, err := c.reportRush.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MeasureRush calls driftdesk.v1.DriftdeskService.MeasureRush.
+func (c *driftdeskServiceClient) MeasureRush(ctx context.Context, req *MeasureRushRequest) (*MeasureRushResponse, error) {
+	response, err := c.measureRush.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1415,6 +1441,8 @@ type DriftdeskServiceHandler interface {
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	// Sums up the moves that were requested in a span of time, and what each uplink carried in it.
 	ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error)
+	// Returns what a forecast of the rush starts from.
+	MeasureRush(context.Context, *MeasureRushRequest) (*MeasureRushResponse, error)
 	// Says which other sites hold a copy of a desktop, and how far behind each is.
 	ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error)
 	// Says which nodes lack which layers, of every image that a site names or a desktop uses.
@@ -1579,6 +1607,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceReportRushProcedure,
 		svc.ReportRush,
 		connect.WithSchema(driftdeskServiceMethods.ByName("ReportRush")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceMeasureRushHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceMeasureRushProcedure,
+		svc.MeasureRush,
+		connect.WithSchema(driftdeskServiceMethods.ByName("MeasureRush")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceListStandbysHandler := connect.NewUnaryHandlerSimple(
@@ -1945,6 +1979,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceListMovesHandler.ServeHTTP(w, r)
 		case DriftdeskServiceReportRushProcedure:
 			driftdeskServiceReportRushHandler.ServeHTTP(w, r)
+		case DriftdeskServiceMeasureRushProcedure:
+			driftdeskServiceMeasureRushHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListStandbysProcedure:
 			driftdeskServiceListStandbysHandler.ServeHTTP(w, r)
 		case DriftdeskServiceGetImageSkewProcedure:
@@ -2096,6 +2132,10 @@ func (UnimplementedDriftdeskServiceHandler) ListMoves(context.Context, *ListMove
 
 func (UnimplementedDriftdeskServiceHandler) ReportRush(context.Context, *ReportRushRequest) (*ReportRushResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ReportRush is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) MeasureRush(context.Context, *MeasureRushRequest) (*MeasureRushResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.MeasureRush is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error) {
@@ -2328,4 +2368,80 @@ func (UnimplementedDriftdeskServiceHandler) RecoverDesktop(context.Context, *Rec
 
 func (UnimplementedDriftdeskServiceHandler) RecoverSite(context.Context, *RecoverSiteRequest) (*RecoverSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.RecoverSite is not implemented"))
+}
+
+// ForecastServiceClient is a client for the driftdesk.v1.ForecastService service.
+type ForecastServiceClient interface {
+	// Plays the coming hours through the day simulator.
+	ForecastRush(context.Context, *ForecastRushRequest) (*ForecastRushResponse, error)
+}
+
+// NewForecastServiceClient constructs a client for the driftdesk.v1.ForecastService service. By
+// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
+// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewForecastServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) ForecastServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	forecastServiceMethods := File_driftdesk_v1_driftdesk_proto.Services().ByName("ForecastService").Methods()
+	return &forecastServiceClient{
+		forecastRush: connect.NewClient[ForecastRushRequest, ForecastRushResponse](
+			httpClient,
+			baseURL+ForecastServiceForecastRushProcedure,
+			connect.WithSchema(forecastServiceMethods.ByName("ForecastRush")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// forecastServiceClient implements ForecastServiceClient.
+type forecastServiceClient struct {
+	forecastRush *connect.Client[ForecastRushRequest, ForecastRushResponse]
+}
+
+// ForecastRush calls driftdesk.v1.ForecastService.ForecastRush.
+func (c *forecastServiceClient) ForecastRush(ctx context.Context, req *ForecastRushRequest) (*ForecastRushResponse, error) {
+	response, err := c.forecastRush.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ForecastServiceHandler is an implementation of the driftdesk.v1.ForecastService service.
+type ForecastServiceHandler interface {
+	// Plays the coming hours through the day simulator.
+	ForecastRush(context.Context, *ForecastRushRequest) (*ForecastRushResponse, error)
+}
+
+// NewForecastServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewForecastServiceHandler(svc ForecastServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	forecastServiceMethods := File_driftdesk_v1_driftdesk_proto.Services().ByName("ForecastService").Methods()
+	forecastServiceForecastRushHandler := connect.NewUnaryHandlerSimple(
+		ForecastServiceForecastRushProcedure,
+		svc.ForecastRush,
+		connect.WithSchema(forecastServiceMethods.ByName("ForecastRush")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/driftdesk.v1.ForecastService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case ForecastServiceForecastRushProcedure:
+			forecastServiceForecastRushHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedForecastServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedForecastServiceHandler struct{}
+
+func (UnimplementedForecastServiceHandler) ForecastRush(context.Context, *ForecastRushRequest) (*ForecastRushResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.ForecastService.ForecastRush is not implemented"))
 }

@@ -6,8 +6,13 @@ package console
 
 import (
 	"embed"
+	"errors"
 	"io/fs"
 	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 )
 
 const (
@@ -35,6 +40,9 @@ func Handler(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc(pageRoute, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
 	mux.HandleFunc(assetsRoute, func(w http.ResponseWriter, r *http.Request) { serve(w, r, r.PathValue("file")) })
+	mux.HandleFunc("POST "+apiv1.ForecastServiceForecastRushProcedure, func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, connect.NewError(connect.CodeUnimplemented, errors.New("nodes make no forecasts; run 'driftdesk console' or 'driftdesk rush forecast' on your own machine")))
+	})
 	mux.Handle("/", next)
 	return mux
 }

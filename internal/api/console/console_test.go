@@ -41,7 +41,9 @@ func startRelay(t *testing.T) browser {
 	b := browser{t, "http://" + listener.Addr().String(), make(chan string, 8)}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Relay(ctx, listener, node{}, func(link string) { b.links <- link }) }()
+	go func() {
+		ended <- Relay(ctx, listener, node{}, apiv1.UnimplementedForecastServiceHandler{}, func(link string) { b.links <- link })
+	}()
 	t.Cleanup(func() {
 		cancel()
 		assert.NoError(t, <-ended)
@@ -81,6 +83,7 @@ func TestACodeSignsOneBrowserInForThePagesCallsAlone(t *testing.T) {
 	b.expect(http.StatusUnauthorized, "POST", move, "", "Content-Type", "application/json")
 	b.expect(http.StatusUnauthorized, "POST", move, code, "Content-Type", "application/json")
 	b.expect(http.StatusUnauthorized, "POST", "/session", "")
+	b.expect(http.StatusUnauthorized, "POST", apiv1.ForecastServiceForecastRushProcedure, "", "Content-Type", "application/json")
 	b.expect(http.StatusForbidden, "POST", "/session", code, "Sec-Fetch-Site", "cross-site")
 	key, _ := b.expect(http.StatusOK, "POST", "/session", code)
 	b.expect(http.StatusUnauthorized, "POST", "/session", code)
@@ -118,6 +121,7 @@ func TestTheRelayPassesExactlyWhatThePageCalls(t *testing.T) {
 			called["/"+apiv1.DriftdeskServiceName+"/"+string(match[1])] = true
 		}
 	}
+	delete(called, "/"+apiv1.DriftdeskServiceName+"/ForecastRush") // which the relay answers itself
 	require.Len(t, called, len(procedures))
 	for _, procedure := range procedures {
 		require.Contains(t, called, procedure)

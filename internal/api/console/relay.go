@@ -39,6 +39,8 @@ var procedures = []string{
 	apiv1.DriftdeskServiceEndDrainProcedure,
 }
 
+const maxForecastRequest = 64 << 10
+
 // A secret is held as its hash, so that the time of a comparison tells nothing.
 type secret [sha256.Size]byte
 
@@ -58,9 +60,9 @@ type door struct {
 }
 
 // Relay serves the console on a local listener until ctx ends, which is no error. Requests go on through cluster, which
-// checks the node's certificate and adds the operator's token, so the browser needs neither.
+// checks the node's certificate and adds the operator's token, so the browser needs neither. Only forecasts are answered here.
 // invite is given a link that signs one browser in, and another whenever that has been used.
-func Relay(ctx context.Context, listener net.Listener, cluster http.RoundTripper, invite func(link string)) error {
+func Relay(ctx context.Context, listener net.Listener, cluster http.RoundTripper, forecasts apiv1.ForecastServiceHandler, invite func(link string)) error {
 	d := &door{keys: map[secret]bool{}, invite: func(code string) { invite(fmt.Sprintf("http://%s/#code=%s", listener.Addr(), code)) }}
 	quiet := slog.NewLogLogger(slog.DiscardHandler, slog.LevelError) // the page reports what fails
 	node := &httputil.ReverseProxy{
@@ -81,6 +83,8 @@ func Relay(ctx context.Context, listener net.Listener, cluster http.RoundTripper
 	for _, procedure := range procedures {
 		mux.Handle("POST "+procedure, d.guard(node))
 	}
+	_, forecaster := apiv1.NewForecastServiceHandler(forecasts, connect.WithReadMaxBytes(maxForecastRequest))
+	mux.Handle("POST "+apiv1.ForecastServiceForecastRushProcedure, d.guard(forecaster))
 	web := &http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: 10 * time.Second, ErrorLog: quiet}
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()

@@ -72,7 +72,7 @@ func (d *desktop) aim() {
 		d.senderTo(w.sites[p.Site]).copyAhead(p)
 	}
 	if len(prospects) > 0 {
-		d.review.set(w, w.scale.Clock(policy.ReviewEvery), d.aim)
+		d.review.set(w, w.stretch(w.scale.Clock(policy.ReviewEvery), prospects[0].Leaves), d.aim)
 	}
 }
 

@@ -140,11 +140,15 @@ func (s *sender) copyAhead(p policy.Prospect) {
 	}
 }
 
+func (s *sender) lookIn(wait time.Duration) {
+	s.look.set(s.world, s.world.stretch(wait, s.prospect.Leaves), s.lookAhead)
+}
+
 func (s *sender) lookAhead() {
 	w := s.world
 	if !s.flow.from.uplink.CopyAhead && s.session == closed {
 		s.hangUp()
-		s.look.set(w, policy.ShortestLook, s.lookAhead)
+		s.lookIn(policy.ShortestLook)
 		return
 	}
 	s.scan()
@@ -156,7 +160,7 @@ func (s *sender) lookAhead() {
 		return
 	}
 	w.want(w.now, s.flow, bid.Need, w.now)
-	s.look.set(w, s.refresh.NextLook().Sub(w.wall()), s.lookAhead)
+	s.lookIn(s.refresh.NextLook().Sub(w.wall()))
 	s.startRound(&round{bytes: float64(bid.Need.Bytes), choice: choices[bid.Through], done: func() {
 		s.refresh.Confirmed(w.wall())
 		s.rest()
@@ -165,7 +169,7 @@ func (s *sender) lookAhead() {
 
 func (s *sender) rest() {
 	s.hangUp()
-	s.look.set(s.world, max(s.refresh.NextLook().Sub(s.world.wall()), policy.ShortestLook), s.lookAhead)
+	s.lookIn(max(s.refresh.NextLook().Sub(s.world.wall()), policy.ShortestLook))
 }
 
 // sort returns what goes with each tier, those before it included, and what the standby lacks of each.

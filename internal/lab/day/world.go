@@ -20,6 +20,8 @@ type world struct {
 	due   time.Duration // from a request until it is late
 	zero  time.Time     // on the wall, when the clock read zero
 
+	coarse bool // see stretch
+
 	now    clock.Time
 	events events
 	seq    uint64

@@ -21,6 +21,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/rush"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // A morning is a city just after a rush that its first site's link was too small for.
@@ -127,6 +130,23 @@ func (m *morning) GetImageSkew(context.Context, *apiv1.GetImageSkewRequest) (*ap
 	return &apiv1.GetImageSkewResponse{Images: []*apiv1.ImageSkew{image}}, nil
 }
 
+// MeasureRush has 400 users commute to the first site, whose link is too small for them.
+func (m *morning) MeasureRush(context.Context, *apiv1.MeasureRushRequest) (*apiv1.MeasureRushResponse, error) {
+	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: 1, DueWithin: durationpb.New(15 * time.Minute)}
+	for _, site := range m.sites {
+		answer.Sites = append(answer.Sites, &apiv1.SiteMeasures{Name: site, Nodes: 3, Mbit: 100, CopyAhead: true})
+	}
+	for i, move := range m.moves[:400] {
+		home, work, left := cluster.Site(move.GetFrom()), cluster.Site(move.GetTo()), move.GetRequested().AsTime().Add(-10*time.Hour)
+		routine := policy.Routine{Site: home, Trips: []policy.Trip{{From: home, To: work, Asked: left}, {From: work, To: home, Asked: left.Add(9 * time.Hour)}}}
+		answer.Desktops = append(answer.Desktops, &apiv1.DesktopMeasures{
+			Name: move.GetDesktop(), User: move.GetUser(), Routine: wire.Append(nil, routine), MemoryBytes: 8 << 30, WholeBytes: 4 << 30, HotBytes: 30 << 20,
+			ChurnBytesPerSecond: float64(10e3 + 150*i), LackingBytes: map[string]uint64{move.GetTo(): 0},
+		})
+	}
+	return answer, nil
+}
+
 // fits checks that the page has nothing to scroll to sideways, and nothing that a card or a dialog cuts off.
 func (b tab) fits() {
 	b.t.Helper()
@@ -141,7 +161,7 @@ func TestTheConsoleLeadsFromALateUserToTheMove(t *testing.T) {
 	b.do(chromedp.EmulateViewport(1280, 1400), chromedp.KeyEvent("6"))
 	b.has("#on-time", `^9\d\.\d%$`)
 	b.has("#links tbody tr:first-child", `^airport-1 in\s+1,200`)
-	b.has("#load .stacked", `Moves \d+ Mbit/s`)
+	b.has("#load-in .stacked", `Moves \d+ Mbit/s`)
 	b.has("#late tbody tr:first-child", `late.*queued for the link of airport-1`)
 	b.screenshot("rush")
 
@@ -154,6 +174,18 @@ func TestTheConsoleLeadsFromALateUserToTheMove(t *testing.T) {
 	b.has("#spent", `min queued for the link of airport-1.* s sending`)
 }
 
+func TestTheConsoleForecastsAndTriesAFasterLink(t *testing.T) {
+	b := openFakeConsole(t, newMorning(0))
+	b.do(chromedp.EmulateViewport(1280, 1300))
+	b.visit("#rush")
+	b.press(".title .segments button:last-child", kb.Enter)
+	b.has("#outlook tbody tr:first-child", `^airport-1\s.*100 Mbit/s\s+needs \d+ Mbit/s`)
+	b.has("#late tbody", `^user\d+`)
+	b.screenshot("forecast")
+	b.press("#outlook button", kb.Enter)
+	b.has("#expected", `^(9[7-9]|100)\.`)
+}
+
 func TestTheConsoleFitsIn1280PixelsWhateverTheNames(t *testing.T) {
 	for _, length := range []int{0, 12, 63} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
@@ -162,7 +194,7 @@ func TestTheConsoleFitsIn1280PixelsWhateverTheNames(t *testing.T) {
 			b.do(chromedp.EmulateViewport(1280, 1100))
 			for _, view := range [][2]string{
 				{"overview", "tbody"}, {"nodes", "tbody"}, {"desktops", "tbody"}, {"images", "tbody"}, {"history?subject=" + m.pad("d"), "tbody"},
-				{"rush", "#late tbody"}, {"desktop?name=" + m.moves[0].GetDesktop(), "#standbys tbody"},
+				{"rush", "#late tbody"}, {"rush?look=ahead", "#outlook"}, {"desktop?name=" + m.moves[0].GetDesktop(), "#standbys tbody"},
 			} {
 				b.visit("#" + view[0])
 				name, _, _ := strings.Cut(view[0], "?")

@@ -70,3 +70,21 @@ func TestAnOperatorLearnsWhoWasLateAndWhy(t *testing.T) {
 	w.whole()
 	w.eventually(carried)
 }
+
+func TestAForecastStartsFromWhatHostsHaveMeasured(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, TimeScale: 300})
+	require.Regexp(t, `on time +no trip is expected`, w.must("rush", "forecast"))
+	w.idle("stayer")
+	d := w.boot("commuter", light())
+	move(d, south)
+	w.eventually(func(c *assert.CollectT) {
+		measured, err := w.api.MeasureRush(w.soon(), new(apiv1.MeasureRushRequest))
+		require.NoError(c, err)
+		require.Len(c, measured.GetDesktops(), 2)
+		assert.Positive(c, measured.GetDesktops()[0].GetChurnBytesPerSecond())
+		assert.Contains(c, measured.GetDesktops()[0].GetLackingBytes(), string(north))
+	})
+	require.Regexp(t, `(?s)on time +100.0%.*left out +1 of.*south .* MiB of .* 100 Mbit/s +enough`, w.must("rush", "forecast"))
+	require.Regexp(t, `(?s)south .* 1 Mbit/s +needs \d+ Mbit/s.*LATE.*commuter +- +south +north`, w.must("rush", "forecast", "--link", "south=1", "--commuters", "10"))
+	require.Contains(t, w.fails(refused, "rush", "forecast", "--link", "nowhere=5"), "nowhere")
+}

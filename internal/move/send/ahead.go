@@ -77,6 +77,7 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 			lack[tier].Pages, lack[tier].Bytes = lack[tier].Pages+len(numbers), lack[tier].Bytes+int64(bytes[tier][v])
 		}
 	}
+	s.reading.Store(s.churn.read(now, lack, s.refresh.Scale))
 	bid, due := s.refresh.Bid(lack)
 	t.plan.lacking, t.plan.sends = lacking.Len(), func(w policy.Warmth) bool { return s.refresh.TierOf(w) <= bid.Through }
 	for v := range protocol.Volumes {

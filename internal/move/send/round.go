@@ -114,7 +114,9 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 	}
 	t.flow.Revise(-int64(float64(planned) * p.perPage[v]))
 	if round.Ahead {
-		s.refresh.Sent(int64(float64(len(numbers)) * p.perPage[v]))
+		bytes := int64(float64(len(numbers)) * p.perPage[v])
+		s.refresh.Sent(bytes)
+		s.churn.sent += bytes
 	}
 	p.lacking -= len(numbers)
 	load, lacking, effort, rate := nearEnd && !t.loading, p.lacking, round.Effort(p.bytes()), round.Capacity

@@ -30,6 +30,7 @@ type sender struct {
 	cancel  context.CancelFunc
 	changed chan struct{}
 	lag     atomic.Pointer[Lag]
+	reading atomic.Pointer[reading]
 	tracker tracker
 
 	// These belong to the sender's goroutine.
@@ -39,6 +40,7 @@ type sender struct {
 	refresh policy.Refresh
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
+	churn   churnMeter
 
 	checkpoints policy.Checkpoints
 
@@ -57,7 +59,9 @@ func newSender(m *Mover, d *desktop, to target, g goal, left origin) *sender {
 		goal: g, withdraw: func() {}, replan: func() {},
 	}
 	s.ctx, s.cancel = context.WithCancel(d.ctx)
-	s.lag.Store(new(Lag))
+	if s.lag.Store(new(Lag)); s.mirror.Known() { // the desktop has just left that standby
+		s.churn.start(time.Now(), 0)
+	}
 	s.checkpoints = policy.NewCheckpoints(time.Now(), s.mirror.Known())
 	s.tracker.from, s.tracker.to = m.cfg.Self.Site(), to.site
 	s.tracker.reset(g)

@@ -1,7 +1,11 @@
 // @ts-check
 // The Connect protocol in JSON, and the bearer token that goes with each call.
 
-const service = 'driftdesk.v1.DriftdeskService/'
+/**
+ * Nodes serve all but the forecast, which only the relay does.
+ * @param {string} procedure
+ */
+const pathOf = procedure => `driftdesk.v1.${procedure === 'ForecastRush' ? 'Forecast' : 'Driftdesk'}Service/${procedure}`
 
 /** The flag of a stream's last envelope. */
 const endOfStream = 2
@@ -47,7 +51,7 @@ async function send(path, init) {
 
 /** @param {string} procedure @param {string} type @param {BodyInit} body @param {AbortSignal} [signal] */
 const post = (procedure, type, body, signal) =>
-  send(service + procedure, { method: 'POST', headers: { Authorization: `Bearer ${token()}`, 'Content-Type': type }, body, signal })
+  send(pathOf(procedure), { method: 'POST', headers: { Authorization: `Bearer ${token()}`, 'Content-Type': type }, body, signal })
 
 /**
  * @template {keyof Procedures} P

@@ -45,9 +45,13 @@ interface LinkReport {
 }
 
 interface RushReport {
-  dueWithin: Duration, total: MoveFigures, links?: LinkReport[], slowest?: Move[], unreachableSites?: string[], truncatedSites?: string[]
+  until: Timestamp, dueWithin: Duration, total: MoveFigures, links?: LinkReport[], slowest?: Move[], unreachableSites?: string[], truncatedSites?: string[]
   seriesStart: Timestamp, step: Duration, onTimeSeries: number[], lateSeries: number[]
 }
+
+interface LinkDemand { dueBytes?: Uint64, roomBytes?: Uint64, by: Timestamp }
+
+interface SiteForecast { site: string, moves?: number, onTimePercent?: number, in?: LinkDemand, out?: LinkDemand, mbit: number, neededMbit?: number }
 
 interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 
@@ -92,6 +96,7 @@ interface Procedures {
   ]
   ListMoves: [{ site?: string, user?: string, desktop?: string, late?: boolean, slowest?: boolean, since?: Timestamp, limit: number }, { moves?: Move[] }]
   ReportRush: [{ site: string, since?: Timestamp }, RushReport]
+  ForecastRush: [{ linkMbit: Record<string, number>, commuters: number }, { expected: RushReport, sites?: SiteForecast[], late?: Move[], staying?: number }]
   ForecastMove: [{ name: string, to: string }, Forecast]
   RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]

@@ -2,10 +2,11 @@
 // How the latest moves went: the share on time, the links' load, and who was late.
 
 import { h } from './dom.js'
+import { forecast } from './forecast.js'
 import { bytes, clock, count, num, percent, plural, rate, seconds, span, word } from './format.js'
 import { lateBadge, route } from './move.js'
-import { badge, button, card, empty, figures, key, legend, muted, notice, row, searchBox, segments, siteChoice, staleness, table, traffic } from './parts.js'
-import { barChart } from './series.js'
+import { badge, button, card, empty, figures, muted, notice, row, searchBox, segments, siteChoice, staleness, table } from './parts.js'
+import { charts, linkName, shareBadge } from './shares.js'
 import { href, narrow, poll } from './state.js'
 import { chiefPart, timeMeter } from './time.js'
 
@@ -15,20 +16,11 @@ const shownLinks = 8, shownMoves = 25
 /** A report of a large cluster gathers every move over the links that it is about. */
 const refreshEvery = 20000
 
-/** The share on time that a cluster should reach, in percent. */
-export const goal = 97
-
-/** @param {number | undefined} share */
-export const shareBadge = share => share === undefined ? muted('–') : badge(percent(share), share >= goal ? 'good' : 'bad')
-
 /** @param {MoveFigures} f */
 const counted = f => num(f.onTime) + num(f.late)
 
 /** @param {LinkReport} l */
 const carried = l => num(l.use.moveBytes) + num(l.use.copyAheadBytes) + num(l.use.userBytes)
-
-/** @param {{site: string, direction: string}} l */
-export const linkName = l => `${l.site} ${l.direction}`
 
 /** @param {RushReport} r */
 function totals({ total: f, dueWithin }) {
@@ -41,17 +33,6 @@ function totals({ total: f, dueWithin }) {
     ['Median freeze', ...spread(f.freeze)],
     ['Where the time went', f.timeSpent ? timeMeter(f.timeSpent) : '–', f.timeSpent && chiefPart({ ...f.timeSpent, queuedAt: '', heldBy: '' })],
   ]))
-}
-
-/** @param {RushReport} r @param {LinkReport | undefined} l */
-function charts(r, l) {
-  const axes = { start: Date.parse(r.seriesStart), step: seconds(r.step) * 1000 }
-  const verdicts = [{ tone: 'good', label: 'On time', values: r.onTimeSeries }, { tone: 'bad', label: 'Late', values: r.lateSeries }]
-  const bits = (/** @type {Uint64[]} */ series) => series.map(value => 8 * num(value))
-  return h('div.halves', {},
-    card(`Moves requested in each ${span(seconds(r.step))}`, key(verdicts), barChart({ ...axes, id: 'requests', title: 'Moves requested', format: count }, verdicts)),
-    l && card(`Link: ${linkName(l)}`, legend(), barChart({ ...axes, id: 'load', title: `The load of ${linkName(l)}`, format: value => rate(value / 8), limit: 8 * num(l.use.capacity) },
-      [l.moveSeries, l.copyAheadSeries, l.userSeries].map((series, i) => ({ tone: traffic[i][0], label: traffic[i][2], values: bits(series) })))))
 }
 
 /** @param {LinkReport[]} links @param {LinkReport | undefined} chosen @param {Record<string, string>} params */
@@ -89,22 +70,27 @@ function moveCard(r, params) {
 const hoursOf = ({ hours }) => hours in spans ? Number(hours) : 24
 
 /** @param {Record<string, string>} params */
-export function rush(params) {
+function report(params) {
   const { site = '' } = params
   const answer = poll('ReportRush', { site }, refreshEvery, hoursOf(params)), r = answer.value
-  const title = h('div.title', {}, h('h1', {}, 'Rush'), segments(spans, String(hoursOf(params)), value => narrow({ hours: value })), siteChoice(site, value => narrow({ site: value, link: '' })))
-  if (!r) return [title, staleness(answer) ?? empty('Asking the sites…')]
+  const tools = h('div.tools', {}, segments(spans, String(hoursOf(params)), value => narrow({ hours: value })), siteChoice(site, value => narrow({ site: value, link: '' })))
+  if (!r) return [tools, staleness(answer) ?? empty('Asking the sites…')]
   const links = (r.links ?? []).filter(l => counted(l.moves) + carried(l) > 0)
     .sort((a, b) => num(b.madeLate) - num(a.madeLate) || num(b.moves.late) - num(a.moves.late) || carried(b) - carried(a))
   const chosen = links.find(l => linkName(l) === params.link) ?? links[0]
   return [
-    title,
-    h('div.stack', {},
-      staleness(answer),
-      r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Moves that ended there, or are in flight from there, are left out.`),
-      r.truncatedSites && notice('warn', `The history at ${r.truncatedSites.join(', ')} does not reach back that far.`),
-      totals(r),
-      links.length ? [charts(r, chosen), linkCard(links, chosen, params), moveCard(r, params)]
-        : h('section.card', {}, empty(`No link was used in that time, and ${plural(num(r.total.uncounted), 'move')} did not count.`))),
+    tools,
+    staleness(answer),
+    r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Moves that ended there, or are in flight from there, are left out.`),
+    r.truncatedSites && notice('warn', `The history at ${r.truncatedSites.join(', ')} does not reach back that far.`),
+    totals(r),
+    ...links.length ? [charts(r, [chosen]), linkCard(links, chosen, params), moveCard(r, params)]
+      : [h('section.card', {}, empty(`No link was used in that time, and ${plural(num(r.total.uncounted), 'move')} did not count.`))],
   ]
 }
+
+/** @param {Record<string, string>} params */
+export const rush = params => [
+  h('div.title', {}, h('h1', {}, 'Rush'), segments({ '': 'So far', ahead: 'Forecast' }, params.look ? 'ahead' : '', look => { location.hash = href('rush', { look }) })),
+  h('div.stack', { 'data-key': params.look }, ...params.look ? forecast(params) : report(params)),
+]

@@ -4,9 +4,11 @@
 import { svg } from './dom.js'
 import { clock } from './format.js'
 
-const width = 600, height = 220
-const left = 74, right = width - 22, top = 12, bottom = height - 24
-const labels = 5
+const height = 220
+const left = 74, margin = 22, top = 12, bottom = height - 24
+
+/** The room for each time along the bottom. */
+const labelWidth = 120
 
 /** @typedef {{tone: string, label: string, values: number[]}} Series */
 
@@ -20,11 +22,12 @@ function tickStep(most) {
 }
 
 /**
- * @param {{id: string, title: string, start: number, step: number, format: (value: number) => string, limit?: number}} axes
+ * @param {{id: string, title: string, start: number, step: number, width: number, format: (value: number) => string, limit?: number}} axes
  *   start and step are in ms, and a line is drawn at limit
  * @param {Series[]} series from the bottom up
  */
-export function barChart({ id, title, start, step, format, limit = 0 }, series) {
+export function barChart({ id, title, start, step, width, format, limit = 0 }, series) {
+  const right = width - margin, labels = width / labelWidth
   const totals = series[0].values.map((_, i) => series.reduce((total, s) => total + s.values[i], 0))
   const most = Math.max(...totals, limit, 1), tick = tickStep(most), ticks = Math.ceil(most / tick)
   const y = (/** @type {number} */ value) => bottom - (bottom - top) * value / (tick * ticks)

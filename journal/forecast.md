@@ -1,0 +1,43 @@
+# Forecasting the rush
+
+The goal was an answer in under 10 s for 12,000 desktops, within 5 points of the evenings of day.toml and day-crowded.toml.
+
+## Where it runs
+
+I first meant a node to run it, since the console needs it. But it takes every core for seconds, a viewer may ask for it, and nodes run desktops that a starved machine stalls.
+It would also have put the simulator beneath the API. So nodes only hand over what they have measured anyway, and the command, or the console's relay, does the rest.
+The price is that a console behind a proxy has no forecast.
+
+## Making it fast enough
+
+The times are from a machine that other work kept at a load of 30.
+
+| Design | A day of 12,000 | With the search for four links' rates |
+|---|---|---|
+| The simulator as it was, looking at each desktop every few seconds | 28 s for only 525 | |
+| Looks every 30 minutes | 1 s for 525, so 23 s at best | |
+| Groups of 9 on the same route, and looks every 10 minutes | 10.8 s | 37 s |
+| Groups of 13, rare routes pooled, and looks at half the time until leaving, from 15 to 60 minutes | 1.1 s | 3.7 s |
+
+A fluid model of its own would have been faster still, and was not built: it would be a second copy of the policy, and drift from the first.
+Playing a sample on slower links was not built either, since it names only the sample's late users and makes each link's load a matter of chance. A group has the sum of its members' bytes, so the load is exact.
+Against single desktops, groups were off by 0.8, 2.7 and 0.5 points on an early policy, and by 0, 0.2 and 0.8 on the final one.
+
+A group's hot pages would never converge at 13 times their rate. So they are a lump that is added at the request, and a forecast foresees no refusal.
+
+A site's needed rate is sought with every other link ample. Otherwise each suburb of a short downtown would be told that no rate helps.
+
+## Which churn
+
+The first version took a stay's mean churn. These are real runs on 8 cores with seed 1, on an unfinished policy. Each figure is the evening's share on time, as forecast so many seconds into a workday of 225.
+
+| Scenario | Churn | 60 s | 120 s | 180 s | 210 s | What came |
+|---|---|---|---|---|---|---|
+| day.toml | The stay's mean | 67.2 | 79.4 | 93.1 | 93.9 | 96.9 |
+| | Since the 60th second | | 96.9 | 97.7 | 96.2 | |
+| day-crowded.toml | The stay's mean | 58.6 | 70.4 | 80.2 | 84.6 | 80.5 |
+| | Since the 60th second | | 83.3 | 84.6 | 87.0 | |
+
+The rows are replays of the saved measures. These files write a workday's churn in its first instant, and the mean took that to go on. A real user's morning burst would mislead it in the same way.
+So hosts now measure over the latest quarter to half of a stay. I chose that after seeing these runs, so they do not test it.
+It cannot foresee the burst with which these evenings begin, which is probably why it is hopeful about the crowded day.
