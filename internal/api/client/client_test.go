@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,6 +46,24 @@ func failure(t *testing.T, api *client.Client) connect.Code {
 	_, err := api.Status(t.Context(), &apiv1.StatusRequest{})
 	require.Error(t, err)
 	return connect.CodeOf(err)
+}
+
+func TestACrowdOfCallsSharesOneHandshake(t *testing.T) {
+	c := apitest.NewCluster(t)
+	c.Add("a/n1", &named{})
+	var dials atomic.Int32
+	api := client.New(c.Settings, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		time.Sleep(50 * time.Millisecond)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}))
+	defer api.Close()
+	var calls sync.WaitGroup
+	for range 50 {
+		calls.Go(func() { answerer(t, api) })
+	}
+	calls.Wait()
+	require.EqualValues(t, 1, dials.Load())
 }
 
 func TestACallMovesOnFromADeadNodeAndStaysAway(t *testing.T) {

@@ -50,6 +50,7 @@ type Transport struct {
 	tls       *tls.Config
 	dialer    Dialer
 	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
+	scouts    sync.Map                     // by address, a channel that is closed when some call has a connection to it, or has failed
 
 	mu     sync.Mutex // guards failed
 	failed map[string]time.Time
@@ -170,7 +171,7 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 		}))
 		attempt.URL.Host, attempt.Host, attempt.Body = address, address, body
 		attempt.Header.Set("Authorization", "Bearer "+r.token)
-		response, err := r.transport.http.RoundTrip(attempt)
+		response, err := r.transport.roundTrip(attempt)
 		if err == nil {
 			response.Body = &blamedBody{response.Body, func(err error) error { return r.transport.blame(ctx, address, err) }}
 			return response, nil
