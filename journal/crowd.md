@@ -53,6 +53,21 @@ Each limit then showed a way round it:
 - A scheduler that was slow to answer was asked again by every flow. In one run 1,476 transfers gave it up for dead, and began anew.
 - Each arrival has its standby [copied to an heir](standbys.md), which was not paced.
 
+## A signal comes too late for a burst
+
+That left between 1 and 12 violations a run, nearly all at two instants. Pacing answers a wait that has ended, and by then a burst has already started all its work.
+
+| Instant | Cause | Now |
+|---|---|---|
+| Copying ahead is turned on | Each node opened and scanned its 188 desktops in the same second | A node starts 100 looks a second, even when it is calm |
+| The requests | Each makes work on every node of the site, after its call has ended | A node takes 50 a second |
+| The same | The lab's connections had been idle and were closed. Go's HTTP/2 client then dials once for every call that is waiting, so 1,500 calls were up to 1,500 handshakes. A node that passes calls on would do the same | Calls wait for the first one's connection |
+| The slow link's end | One session a node was still more than the machine could carry | Under pressure a node also spaces its moves |
+
+I then kept Go's flight recorder running in each daemon, and saved it after any long wait. The four traces that I read all had a collection in the wait, of 250 to 440 ms. Its workers had been set aside by the kernel, and everything that allocates waited for them.
+One had been forced by the daemon's own trimming of its heap. A daemon under pressure now does not trim, and gives its heap more room. It also runs on a quarter of its processors, at least two, since it would get no more time with more.
+The evidence for that is thin: with two processors throughout, one run had 8 waits over 200 ms, where two on other machines had 26 and 83. It still had 4 violations.
+
 ## The lab was part of the load
 
 A desktop's fine heartbeat costs a seventh of a core, and every request turned it on. Desktops of 2 MiB are also always "near their pause". Now 16 may have it for those reasons, and any
