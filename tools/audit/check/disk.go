@@ -78,7 +78,7 @@ func (t *trial) diskWaits() {
 			}
 		}
 		if len(faults) > 1 {
-			due = t.recoveredFromAll(faults)
+			due = max(due, t.recoveredFromAll(faults))
 		}
 		if a.To > due+bootLimit {
 			t.violate(history.Recovery, a.From, "a request for its disk, through %s, took %v%s", a.Via, a.Length(), t.describe(a.Span))

@@ -94,7 +94,7 @@ func (w *Watcher) discover(ctx context.Context) {
 func (w *Watcher) classify(pid int, idle history.Instant, left int) int {
 	switch command(pid) {
 	case "standin", "qemu":
-		if !isDescendant(pid) || w.adopt(pid, idle) {
+		if !isDescendant(pid) || command(parent(pid)) == "qemu" || w.adopt(pid, idle) { // QEMU looks like its supervisor until it has exec'd
 			return 0
 		}
 		return left
