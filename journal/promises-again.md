@@ -37,3 +37,12 @@ These come from the brief, the README and `docs/`. The last column names the aud
 | `desktop ready`, forecasts, reports, metrics and events tell the truth | Desktops, upkeep, rush, monitoring | No |
 | Imports and exports are exact; sheets; following; users' allowances; keys and roles | Images, desktops, users, security | No |
 | A crowd of requests stops nobody; shares of the link; on-time shares and other figures | Overload, moves, performance | No. The scenarios do |
+
+## Can it see a breach?
+
+| Build | Result |
+|---|---|
+| 5ede9da, 100 s | 21 delayed orders took effect, of which 10 erased a desktop. Nothing else |
+| `resume-on-a-timeout` planted, 18 isolations of a site | `one-owner`, `epochs` and `disk`, 435 times in all |
+| `acknowledge-before-replicating` planted, 17 isolations of a node | **Missed**, as the first audit had missed it. Each `disk serve` began on the host, but the desktop left within seconds, so hardly any client was on a host when that was cut off |
+| The same, with most clients following the host, 23 isolations | `disk`, 1,438 times |

@@ -129,3 +129,8 @@ func (t *trial) drainsIn(span history.Span) []history.Fault {
 		return (f.Kind == history.Drain || f.Kind == history.DiskFull || f.Kind == history.SlowDisk) && f.Felt().Widen(grain).Meets(span)
 	})
 }
+
+// namesASickNode reports whether a move had to go to a node that could not be ready in time.
+func (t *trial) namesASickNode(r *request) bool {
+	return slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
+}

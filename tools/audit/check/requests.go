@@ -143,7 +143,7 @@ func (t *trial) outcomes() {
 			t.arrival(r)
 		case history.Cancelled, history.Superseded, history.Skipped:
 		default:
-			if r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) {
+			if r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) && !t.namesASickNode(r) {
 				t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
 			}
 		}

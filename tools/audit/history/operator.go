@@ -66,6 +66,7 @@ const (
 // A Move is part of what `driftdesk move --json` prints.
 type Move struct {
 	ID, From, To, State string
+	ToNode              string    `json:"to_node,omitempty"`
 	Reason              string    `json:",omitempty"`
 	Requested, Ended    time.Time `json:",omitzero"`
 	Freeze              Duration  `json:",omitzero"`
