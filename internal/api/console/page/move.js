@@ -76,7 +76,7 @@ export function moveCard(m, warning = null, outline = false) {
     ['Sent', bytes(m.bytesSent), m.round ? `in ${plural(m.round, 'round')}` : ''],
     live ? ['Left', m.round ? bytes(m.bytesLeft) : '–', m.dirtyBytesPerSecond && `+${bytes(m.dirtyBytesPerSecond)}/s`]
       : ['Saved', h('span', { id: 'saved' }, arrived && m.wholeBytes ? savedPart(m) : '–'), arrived && m.wholeBytes && bytes(saved(m))],
-    [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : m.byUser ? 'for its user' : 'for an operator'],
+    [live ? 'So far' : 'Took', span(took), live && m.forecastArrival ? `${span(seconds(m.forecastArrival))} to go` : m.byUser ? 'for its user' : `for ${m.by ?? 'an operator'}`],
   ]),
   m.timeSpent && timeSpent(m.timeSpent),
   m.rounds ? plot(m, live) : empty(

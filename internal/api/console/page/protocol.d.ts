@@ -27,7 +27,7 @@ interface Move {
   requested: Timestamp, ended?: Timestamp, round?: number, rounds?: Round[], attempts?: number, movesAhead?: number
   bytesLeft?: Uint64, bytesSent?: Uint64, wholeBytes?: Uint64, lastDeltaBytes?: Uint64, dirtyBytesPerSecond?: Uint64
   freeze?: Duration, forecastFreeze?: Duration, forecastArrival?: Duration
-  user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
+  by?: string, user?: string, took?: Duration, timeSpent?: TimeSpent, punctuality?: string, reboot?: { cause: string }
 }
 
 interface TimeSpent { queued?: Duration, sending?: Duration, held?: Duration, queuedAt?: string, heldBy?: string }
