@@ -73,6 +73,9 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 		rows[1][1] = fmt.Sprintf("%s: %d of %d should arrive within %s", percent(total.OnTimePercent), total.GetOnTime(), total.GetOnTime()+total.GetLate(), show.Duration(r.GetDueWithin()))
 		rows = append(rows, []string{"wait", spreadText(total.GetWait())})
 	}
+	if n := f.GetUnmeasured(); n > 0 {
+		rows = append(rows, []string{"guessed", fmt.Sprintf("the churn of %d of the desktops, which has not been measured yet", n)})
+	}
 	if n := f.GetStaying(); n > 0 {
 		rows = append(rows, []string{"left out", fmt.Sprintf("%d of the desktops, which are pinned or have no routine that leads anywhere in that time", n)})
 	}

@@ -4791,7 +4791,9 @@ type ForecastRushResponse struct {
 	// Desktops of which no trip is expected.
 	Staying uint32 `protobuf:"varint,4,opt,name=staying,proto3" json:"staying,omitempty"`
 	// Above 1, similar desktops were played together in groups of up to this many.
-	LargestGroup  uint32 `protobuf:"varint,5,opt,name=largest_group,json=largestGroup,proto3" json:"largest_group,omitempty"`
+	LargestGroup uint32 `protobuf:"varint,5,opt,name=largest_group,json=largestGroup,proto3" json:"largest_group,omitempty"`
+	// Commuters whose own churn has never been measured. They are taken to change like the others, if any has been.
+	Unmeasured    uint32 `protobuf:"varint,6,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4857,6 +4859,13 @@ func (x *ForecastRushResponse) GetStaying() uint32 {
 func (x *ForecastRushResponse) GetLargestGroup() uint32 {
 	if x != nil {
 		return x.LargestGroup
+	}
+	return 0
+}
+
+func (x *ForecastRushResponse) GetUnmeasured() uint32 {
+	if x != nil {
+		return x.Unmeasured
 	}
 	return 0
 }
@@ -12997,13 +13006,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x1a;\n" +
 	"\rLinkMbitEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8d\x02\n" +
 	"\x14ForecastRushResponse\x12<\n" +
 	"\bexpected\x18\x01 \x01(\v2 .driftdesk.v1.ReportRushResponseR\bexpected\x120\n" +
 	"\x05sites\x18\x02 \x03(\v2\x1a.driftdesk.v1.SiteForecastR\x05sites\x12&\n" +
 	"\x04late\x18\x03 \x03(\v2\x12.driftdesk.v1.MoveR\x04late\x12\x18\n" +
 	"\astaying\x18\x04 \x01(\rR\astaying\x12#\n" +
-	"\rlargest_group\x18\x05 \x01(\rR\flargestGroup\"\x98\x02\n" +
+	"\rlargest_group\x18\x05 \x01(\rR\flargestGroup\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\x06 \x01(\rR\n" +
+	"unmeasured\"\x98\x02\n" +
 	"\fSiteForecast\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x12\n" +

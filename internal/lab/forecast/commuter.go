@@ -18,6 +18,7 @@ type commuter struct {
 	day.Desktop
 	name, user string
 	added      bool      // it is only supposed, and is like the desktop that it is named for
+	measured   bool      // its churn is its own
 	due        []float64 // the least bytes that each leg takes
 }
 
@@ -114,6 +115,7 @@ func newCommuter(m *apiv1.DesktopMeasures, c day.Cluster, routine policy.Routine
 		Hot: cmp.Or(float64(m.GetHotBytes()), others.hot*memory), Lacks: map[cluster.Site]float64{}, Legs: legs,
 	}}
 	for i := range legs {
+		d.measured = d.measured || cmp.Or(m.GetChurnBytesPerSecond(), earlierChurn(routine, d.from(i), c.Scale)) > 0
 		if legs[i].Churn = cmp.Or(earlierChurn(routine, d.from(i), c.Scale), m.GetChurnBytesPerSecond(), others.churn*memory); i == 0 {
 			legs[i].Churn = cmp.Or(m.GetChurnBytesPerSecond(), legs[i].Churn)
 		}

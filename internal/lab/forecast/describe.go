@@ -27,6 +27,9 @@ func (p plan) describe(result day.Result) *apiv1.ForecastRushResponse {
 	for i, g := range p.groups {
 		answer.LargestGroup = max(answer.GetLargestGroup(), uint32(len(g)))
 		for _, member := range g {
+			if !member.measured && !member.added {
+				answer.Unmeasured++
+			}
 			began := c.Now
 			for n, leg := range g.typical().Legs {
 				m := p.describeMove(member, n, leg.Asked, result.Outcomes[i][n], len(g))

@@ -113,6 +113,14 @@ func TestASilentSiteIsLeftOut(t *testing.T) {
 	require.EqualValues(t, 2*(12-f.GetStaying()), f.GetExpected().GetTotal().GetOnTime())
 }
 
+func TestAChurnThatIsOnlyGuessedIsCounted(t *testing.T) {
+	m := city(3, 1, 1, 1, 1e6)
+	m.Desktops[0].ChurnBytesPerSecond = 0 // but its earlier stays have been measured
+	m.Desktops[1].ChurnBytesPerSecond = 0
+	m.Desktops[1].Routine = wire.Append(nil, policy.Routine{Site: "suburb-0", Commute: policy.Commute{Home: "suburb-0", Work: "centre-0"}})
+	require.EqualValues(t, 1, forecast(t, m, nil).GetUnmeasured())
+}
+
 func TestImpossibleRequestsAreRefused(t *testing.T) {
 	for want, q := range map[string]*apiv1.ForecastRushRequest{
 		`no site "nowhere"`:    {LinkMbit: map[string]float64{"nowhere": 100}},

@@ -96,7 +96,7 @@ interface Procedures {
   ]
   ListMoves: [{ site?: string, user?: string, desktop?: string, late?: boolean, slowest?: boolean, since?: Timestamp, limit: number }, { moves?: Move[] }]
   ReportRush: [{ site: string, since?: Timestamp }, RushReport]
-  ForecastRush: [{ linkMbit: Record<string, number>, commuters: number }, { expected: RushReport, sites?: SiteForecast[], late?: Move[], staying?: number }]
+  ForecastRush: [{ linkMbit: Record<string, number>, commuters: number }, { expected: RushReport, sites?: SiteForecast[], late?: Move[], staying?: number, unmeasured?: number }]
   ForecastMove: [{ name: string, to: string }, Forecast]
   RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]
