@@ -4,11 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/cli/sheet"
 )
 
 func TestDesktopsFromASheetGetReadyForTheirCommutes(t *testing.T) {
@@ -56,6 +58,11 @@ func TestDesktopsFromASheetGetReadyForTheirCommutes(t *testing.T) {
 		require.Contains(t, w.fails(refused, append(create(good), flags...)...), want)
 	}
 	require.Contains(t, w.must(create("ANN;South;NORTH;Ann;2MiB")...), "ann is unchanged")
+	timed := []string{"desktop", "bulk-create", w.write("times.csv", []byte("name,home,work,leaves work\nann,north,south,5:15 PM"))}
+	require.Contains(t, w.must(timed...), "ann is updated")
+	require.Contains(t, w.must(timed...), "ann is unchanged")
+	w.must("move", "ann", "north")
+	require.Equal(t, sheet.TimeOfDay{Hour: 17, Minute: 15}.SinceMidnightUTC(time.Now()), w.desktop("ann").show().GetLeavesWork().AsDuration())
 	require.Contains(t, w.must(create("cy;north;north;cy@example.org")...), "1 created")
 	require.Regexp(t, `cy +running.* cy@example.org +standin`, w.must("desktop", "list"))
 	w.must("token", "issue", "cy@example.org", "--out", "-")
