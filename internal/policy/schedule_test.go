@@ -238,7 +238,11 @@ func TestFlowsAreNeverOfferedMoreThanTheLinkHas(t *testing.T) {
 func (b *bench) requireSound(t require.TestingT) {
 	var used int64
 	first := true
-	for _, e := range slices.Concat(b.waiting, b.ahead) {
+	urgent := slices.IndexFunc(b.waiting, func(e *entry) bool { return e.rank.standing == late })
+	if urgent < 0 {
+		urgent = len(b.waiting)
+	}
+	for _, e := range slices.Concat(b.waiting[:urgent], b.ahead, b.waiting[urgent:]) {
 		if e.Done {
 			continue
 		}
@@ -249,8 +253,8 @@ func (b *bench) requireSound(t require.TestingT) {
 			require.Zero(t, rate)
 		} else if first {
 			require.Positive(t, rate, "the link is idle")
+			first = false
 		}
-		first = false
 		used += min(rate, e.Limit, int64(float64(e.Bytes)/lookahead.Seconds())+e.Floor)
 	}
 	require.True(t, used <= b.whole() || !differs(used, b.whole()), "%d of %d", used, b.whole())

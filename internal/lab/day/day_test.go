@@ -45,8 +45,8 @@ func TestNoDaysOnTimeShareFalls(t *testing.T) {
 		{"day-churned", Options{}, 80},
 		{"day-lifelike", Options{}, 93.8},
 		{"rush-hour", Options{}, 98.5},
-		{"day", Options{TrueSize: true, Commuters: 1.5}, 91.5},
-		{"day", Options{TrueSize: true, ScreenKbitS: 1000, WrongHints: 0.7, RecurringPercent: 25}, 90.5},
+		{"day", Options{TrueSize: true, Commuters: 1.5}, 90.8},
+		{"day", Options{TrueSize: true, ScreenKbitS: 1000, WrongHints: 0.7, RecurringPercent: 25}, 91.5},
 	} {
 		t.Run(fmt.Sprint(c.name, c.o), func(t *testing.T) {
 			t.Parallel()

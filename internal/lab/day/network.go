@@ -150,7 +150,7 @@ func (n *network) replan(d *direction) {
 // settle exchanges demands and grants until nobody has news, and then tells each flow whose rate has changed.
 func (n *network) settle(now clock.Time) {
 	for len(n.touched) > 0 || len(n.stale) > 0 {
-		for exchange := 0; exchange < mostExchanges; exchange++ {
+		for exchange := range mostExchanges {
 			for _, f := range n.touched {
 				if f.open && f.claim.Due(now) <= now {
 					n.tell(now, f, false)
@@ -181,7 +181,7 @@ func (n *network) settle(now clock.Time) {
 
 // report stands for the demands that a sending flow repeats: it tells the schedulers that are about to plan of any real progress.
 func (n *network) report(now clock.Time) {
-	for _, d := range n.stale[:len(n.stale):len(n.stale)] {
+	for _, d := range n.stale {
 		for _, f := range d.sending {
 			if f.progress(now); f.most == 0 && f.left < f.told*0.9 {
 				n.tell(now, f, false)

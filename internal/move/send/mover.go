@@ -85,7 +85,7 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
 		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), opening: pace.NewGate(sessionWork),
 		inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
-		desktops: map[string]*desktop{}, origins: map[string]origin{},
+		desktops:  map[string]*desktop{}, origins: map[string]origin{},
 	}
 }
 
