@@ -137,3 +137,15 @@ func TestADesktopThatArrivesOnTwoReplicasGoesOnFillingTheSameThird(t *testing.T)
 	f.do(Close{Name: "ann", Epoch: 2, Moved: true})
 	require.Equal(t, d.Copies(), f.Desktop("ann").Copies())
 }
+
+func TestAStandbyLeavesAnAilingKeeperOnlyForANodeThatHasIt(t *testing.T) {
+	f := keeping(t, 6)
+	holders := f.Desktop("ann").Copies()
+	for i, node := range holders {
+		require.NoError(t, f.commit(f.batch(node, SetAilment{Ailment{Cause: Starved}}))[0])
+		f.do(keepAnn)
+		d := f.Desktop("ann")
+		require.ElementsMatch(t, holders, d.Copies())
+		require.Equal(t, i == len(holders)-1, f.Ailing(d.Host.Node))
+	}
+}

@@ -93,7 +93,9 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 			full = append(full, n)
 		}
 	}
-	hosts := t.wellFirst(slices.DeleteFunc(among(slices.Concat(holders, []cluster.Node{d.Host.Node}, held, up), usable), t.Draining))
+	// An ailing holder comes before a node that would have to be filled: if all holders ail, the site is overloaded, and copies add to that.
+	hosts := slices.Concat(t.wellFirst(slices.Clone(holders)), t.wellFirst(slices.Concat([]cluster.Node{d.Host.Node}, held, up)))
+	hosts = slices.DeleteFunc(among(hosts, usable), t.Draining)
 	if want != "" {
 		hosts = []cluster.Node{want}
 	}
@@ -104,7 +106,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 	}
 	at, err := t.room(hosts, func(host cluster.Node) []cluster.Node {
 		heirs := among(t.heirsOf(d, host), usable)
-		return t.wellFirst(append(among(heirs, held), heirs...))
+		return slices.Concat(t.wellFirst(among(heirs, holders)), t.wellFirst(append(among(heirs, held), heirs...)))
 	}, memory)
 	if err != nil {
 		return err
