@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -60,4 +61,19 @@ func TestImportsPointDownTheTable(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// The simulator can stand in for a node only while the policy takes the time and all else that it knows as arguments.
+func TestThePolicyHasNoClockSocketOrGoroutine(t *testing.T) {
+	files, err := filepath.Glob("policy/*.go")
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	impure := regexp.MustCompile(`(?m)"(context|net|os|sync)[/"]|\btime\.(Now|Since|Until|Sleep|After|NewTi)|^\s*go `)
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		require.NoError(t, err)
+		if !strings.HasSuffix(file, "_test.go") {
+			assert.Empty(t, impure.FindAllString(string(source), -1), file)
+		}
+	}
 }

@@ -44,8 +44,8 @@ Raising the share of the link that flows are granted from 94.5% to 95.8% gave 0.
 
 ## Fairness
 
-After five late trips in a row, each further one makes a desktop four times cheaper. At 1.25 times the load nobody was late on all trips, with the rule or without it,
-because the link there has room for every regular. The rule is for heavier loads.
+After five late trips in a row, each further one makes a desktop four times cheaper. At 1.25 times the load nobody was late on all trips, with the rule or without it.
+So the rule matters only at heavier loads.
 
 ## What is still missed
 

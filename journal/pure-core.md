@@ -20,7 +20,7 @@ The first two were weighed and not built.
 
 The packages were first grouped into twelve folders by subject (49321a3), and the private names were replaced by the field's (b58d90b). Both are moves and renames only,
 so that the next commits could be read. Then `precopy` was split by role (9660715), and the decisions moved to `internal/policy` (8351c42).
-That package has no goroutine, socket or clock, and a test of the imports keeps it so. Its constants are in one file, each with its reason.
+That package has no goroutine, socket or clock, and a test keeps it so. Its constants are in one file, each with its reason.
 
 Constants of the user's day have a type of their own, which cannot be used without the scenario's `time_scale`.
 Before, a page's history was forgotten after ten minutes at any scale. That is most of a lab workday and 2% of a real one, so the lab had tested a different policy from the one shipped.

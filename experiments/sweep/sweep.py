@@ -126,13 +126,17 @@ def true_minutes(r: Report, seconds: float) -> float:
     return seconds * r.data["time_scale"] / 60
 
 
+def on_time(r: Report) -> float:
+    return r.share(ON_TIME_MINUTES / true_minutes(r, 1))
+
+
 def while_waiting(r: Report, key: str) -> float:
     return float(r.data.get("while_waiting", {}).get(key, 0))
 
 
 # Each column's figure, and which end of it is the worse.
 COLUMNS: dict[str, tuple[Callable[[Report], float], Callable[[list[float]], float]]] = {
-    "On time, %": (lambda r: r.share(ON_TIME_MINUTES / true_minutes(r, 1)), min),
+    "On time, %": (on_time, min),
     "Regulars p50, s": (lambda r: r.arrival(50, group=REGULARS), max),
     "Regulars p99, s": (lambda r: r.arrival(99, group=REGULARS), max),
     "Slowest, s": (lambda r: r.arrival(100), max),
