@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -11,13 +12,14 @@ import (
 const (
 	quickMove = time.Second // may be over before the lab hears of any stage
 
-	// While this many desktops have it, a move is one of a crowd, and gets it only once its attempt has opened.
-	fewMoves = 16
-
 	// What is left counts before encoding, so both margins are wide.
 	nearBytes = 32 << 20
 	nearTime  = 5 * time.Second
 )
+
+// While this many desktops have it, a move is one of a crowd, and gets it only once its attempt has opened.
+// More would slow the moves of a small machine, and so lengthen the queue that needs it.
+var fewMoves = int64(max(runtime.NumCPU()/2, 2))
 
 // tuneHeartbeat gives a desktop the heartbeat that its moves need. The caller holds its lock.
 func (r *run) tuneHeartbeat(d *desktop) {
