@@ -70,8 +70,8 @@ The evidence for that is thin: with two processors throughout, one run had 8 wai
 
 ## The lab was part of the load
 
-A desktop's fine heartbeat costs a seventh of a core, and every request turned it on. Desktops of 2 MiB are also always "near their pause". Now 16 may have it for those reasons, and any
-whose attempt has opened. Pauses are measured as exactly as before, since a pause wakes the desktop. The set-up of a half-size rush hour fell from 75 s to 35 s by this alone, so part of what had looked like
+A desktop's fine heartbeat costs a seventh of a core, and every request turned it on. Desktops of 2 MiB are also always "near their pause". Now one for every two cores may have it for those reasons, and any
+whose attempt has opened. Pauses are measured as exactly as before, since a pause wakes the desktop. The set-up of a half-size rush hour fell from 75 s to 35 s with a limit of 16, so part of what had looked like
 the product's slowness was the instrument's. A profiler disturbs these runs too: one that is being profiled is no evidence about violations.
 
 ## What is left

@@ -36,6 +36,19 @@ Each wait counts from its recent minimum. Otherwise a disk that is always slow w
 
 The single violation in the second row was a user's wait of 3.1 s. I suspect that the link's estimated rate had collapsed, since a starved node looks like a long queue, but it never came again.
 
+## Is pacing what makes a rush slow?
+
+With no violations left, the half-size rush missed its goals for speed: the regulars' median was 2 to 12 s, with every core busy. I suspected that a 15 ms wait for a core was too small a reason to slow moves.
+
+| On the slower machines, one run each | The morning's 60 moves | `stampede.toml` |
+|---|---|---|
+| Tolerances two or three times as wide | 13 had ended after 45 s | 67 violations |
+| No pacing at all | 15 had ended after 40 s | |
+
+So it is not the cause, and the tolerances stayed. A profile of such a morning is flat. The stand-ins take 1.9 cores, the shaper 0.85, and the Go runtime's monitor and scheduler a quarter of everything.
+Moves that wait add to all of those, through their fine heartbeats and their users' traffic across the WAN. So a machine that once falls behind stays behind until the requests stop.
+It is still open whether the load that a move waits for should be paced. Leaving it unpaced helped one rush on a slow machine, from 85% on time to 98%, but one stampede then had 122 violations.
+
 ## Counting cores under a cpuset
 
 `parallel.crowded` held all of the machine's runnable threads against the cores of its own cpuset, so on 4 cores of a busy 32 all long work rested. The kernel does not count threads by core.
