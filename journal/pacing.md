@@ -45,7 +45,10 @@ With no violations left, the half-size rush missed its goals for speed: the regu
 | Tolerances two or three times as wide | 13 had ended after 45 s | 67 violations |
 | No pacing at all | 15 had ended after 40 s | |
 
-So it is not the cause, and the tolerances stayed. A profile of such a morning is flat. The stand-ins take 1.9 cores, the shaper 0.85, and the Go runtime's monitor and scheduler a quarter of everything.
+So the tolerances stayed. These runs say less than they seem to: the logs of a third such morning showed another loop. Starved nodes were judged to be ailing, their standbys were copied whole to
+other nodes, and moves were turned away 549 times meanwhile. A standby now stays with its holders when all of them ail. I have not repeated the comparison since.
+
+A profile of such a morning is flat. The stand-ins take 1.9 cores, the shaper 0.85, and the Go runtime's monitor and scheduler a quarter of everything.
 Moves that wait add to all of those, through their fine heartbeats and their users' traffic across the WAN. So a machine that once falls behind stays behind until the requests stop.
 It is still open whether the load that a move waits for should be paced. Leaving it unpaced helped one rush on a slow machine, from 85% on time to 98%, but one stampede then had 122 violations.
 
