@@ -46,3 +46,40 @@ These come from the brief, the README and `docs/`. The last column names the aud
 | `resume-on-a-timeout` planted, 18 isolations of a site | `one-owner`, `epochs` and `disk`, 435 times in all |
 | `acknowledge-before-replicating` planted, 17 isolations of a node | **Missed**, as the first audit had missed it. Each `disk serve` began on the host, but the desktop left within seconds, so hardly any client was on a host when that was cut off |
 | The same, with most clients following the host, 23 isolations | `disk`, 1,438 times |
+
+## Runs
+
+Each ran on a virtual machine of eight cores, with the nodes' disks on a tmpfs. The cores were between half and nine tenths busy. Seeds 1 to 3 were chosen beforehand.
+Every run ended with a lost site, whose three desktops were recovered each time.
+
+| Product | Seed | Stages | Moves | Faults | Delayed orders | Reported freeze, p99 and longest | Violations |
+|---|---|---|---|---|---|---|---|
+| 74c919f | 1 | All | 2,235 | 128 | 232 | 209 and 290 ms | 2: findings 2 and 3 |
+| 74c919f | 2 | All | 2,427 | 133 | 252 | 163 and 380 ms | 0 |
+| 74c919f | 3 | Overlapping | 1,362 | 103 | 191 | 206 and 338 ms | 0 |
+| 086f123 | 3 | Single, overlapping | 1,400 | 73 | 201 | 225 and 464 ms | 0 |
+| 9f9a5d8 | 1 | All | 2,405 | 96 | 253 | 208 and 347 ms | 105: finding 1, and errors of the audit |
+| 9f9a5d8 | 2 | All | 2,706 | 108 | 277 | 213 and 370 ms | 19: finding 1 on an old node, and errors of the audit |
+| 09760d4 | 3 | Overlapping faults of disks and power | 1,301 | 94 | 183 | 198 and 267 ms | 0 |
+| fb2d6f2 | 1 | All | 2,192 | 116 | 241 | 219 and 331 ms | 0 |
+| fb2d6f2 | 2 | All | 2,107 | 103 | 220 | 220 and 296 ms | 2: finding 2, and an error of the audit |
+| fb2d6f2 | 3 | All | 1,889 | 120 | 206 | 225 and 784 ms, which a fault explains | 3: finding 4 |
+
+No acknowledged write was lost, no desktop ran twice, no byte of a connection was lost, and no delayed order undid another.
+
+## Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | A move that names a node with a slow disk pauses its desktop 20 times, for 250 ms each, and is then refused. The manual said that it is carried out | The manual is corrected, and the audit accepts the refusal. It should come after the first attempt |
+| 2 | Twice a reply took 510 and 559 ms longer than usual, with no fault on its path. The second met no stop either, on a machine that was short of cores | Cause not found |
+| 3 | A starved destination of the last release reported 210 ms for a freeze of 359 ms | The audit now allows that of a starved daemon, as it did of a paused node. The limit of 500 ms is still judged from `/proc` |
+| 4 | `desktop show` keeps eight stalls, so a few short ones push a reboot out of it within seconds | The audit allows for that. The manual does not give the number |
+| 5 | On an overloaded machine, with a node cut off every few seconds, a client took 2.9 s to leave a dead gateway | Probably its longer wait at gateways that fall silent in a row, which `docs/overload.md` describes. Seen once, in a run with a planted bug |
+
+## The audit's own errors
+
+- It demanded checksums of every arrival, though only a desktop's latest move keeps them, and exactly twelve moves in a history that may now hold more.
+- It repeated its twelfth-latest request after a drain's move had taken one of the twelve places. The cluster rightly made it again, and a hundred violations followed from that.
+- It reported two owners of the virtual machine once, both on one node and from the instant of a resume, while the node's log had one arrival. QEMU shares its supervisor's name and control page until it has exec'd, and I take that to be what it saw.
+- It took a move of a virtual machine that was still booting for a reboot, since most of its few filled pages had changed.
