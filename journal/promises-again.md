@@ -82,4 +82,5 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 - It demanded checksums of every arrival, though only a desktop's latest move keeps them, and exactly twelve moves in a history that may now hold more.
 - It repeated its twelfth-latest request after a drain's move had taken one of the twelve places. The cluster rightly made it again, and a hundred violations followed from that.
 - It reported two owners of the virtual machine once, both on one node and from the instant of a resume, while the node's log had one arrival. QEMU shares its supervisor's name and control page until it has exec'd, and I take that to be what it saw.
+- It took a fault that began within 60 ms of the last one's repair for an overlapping one, and so judged a few stops in the runs above too leniently.
 - It took a move of a virtual machine that was still booting for a reboot, since most of its few filled pages had changed.

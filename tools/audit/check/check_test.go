@@ -92,6 +92,7 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a stop for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop for both peers' crashes", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(23_000) }, nil},
 		{"a stop for two faults elsewhere", func(r R) { r.fault(Kill, "c/2", 20_000, 22_000); r.fault(Kill, "c/3", 20_000, 22_000); r.stop(23_000) }, []Rule{Freeze, Wait}},
+		{"a stop for a fault just after another's repair", func(r R) { r.fault(Kill, "b/2", 14_000, 14_990); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(23_000) }, []Rule{Freeze, Wait}},
 		{"a stop long after two faults", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(32_000) }, []Rule{Recovery}},
 		{"a stop for a drain", func(r R) { r.fault(Drain, "b/1", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop for a slow disk", func(r R) { r.fault(SlowDisk, "b/1", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},

@@ -66,16 +66,15 @@ func (t *trial) excuse(s history.Stop) excuse {
 	return excuse{}
 }
 
-// overlapping returns the faults of a span at the given sites, and at those to which the desktop was moving, if there are several.
+// overlapping returns the faults of a span at the given sites, and at those to which the desktop was moving, that overlap another.
 func (t *trial) overlapping(span history.Span, sites ...string) []history.Fault {
 	for _, r := range t.movesIn(span) {
 		sites = append(sites, r.From, r.To)
 	}
 	faults := filter(t.faultsIn(span), func(f history.Fault) bool { return f.Kind != history.Snapshot && slices.ContainsFunc(sites, f.Touches) })
-	if len(faults) < 2 {
-		return nil
-	}
-	return faults
+	return filter(faults, func(f history.Fault) bool {
+		return slices.ContainsFunc(faults, func(other history.Fault) bool { return other != f && other.Felt().Meets(f.Felt()) })
+	})
 }
 
 func (t *trial) movesIn(span history.Span) []*request {
