@@ -41,3 +41,10 @@ The first version took a stay's mean churn. These are real runs on 8 cores with 
 The rows are replays of the saved measures. These files write a workday's churn in its first instant, and the mean took that to go on. A real user's morning burst would mislead it in the same way.
 So hosts now measure over the latest quarter to half of a stay. I chose that after seeing these runs, so they do not test it.
 It cannot foresee the burst with which these evenings begin, which is probably why it is hopeful about the crowded day.
+
+## The test that it failed
+
+Seed 2 on the finished policy was to be the test. The forecasts were 98.4 and 100, and the evenings came to 57.3 and 17.1. Both mornings had collapsed too, at 38% and 12%.
+The link was not the limit: day.toml's evening carried 323 MB where 540 would have fitted, and its late moves sent a median of 2.3 MB in 7 s of having their turn.
+The machines were probably short of cores, but I did not profile them, and had no time for another run. In the crowded run the morning's failures also left many desktops at home, so its evening was not the one that the file means.
+The forecast knows nothing of what a node can serve. It could learn that from the time that past moves spent sending, against their bytes.
