@@ -132,7 +132,8 @@ func (c *checker) checkCutovers() {
 		default:
 			c.CutoversCompared++
 			want := *left
-			if before.node.Site() == after.node.Site() { // the disk that the old process hashes is the one that the new is writing
+			// Inside a site both sides share one disk, so the old process may have hashed what the new one wrote.
+			if before.node.Site() == after.node.Site() && c.written(after.start.At, before.hashed) {
 				want.Disk = came.Disk
 			}
 			if want != *came {

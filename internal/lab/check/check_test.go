@@ -124,6 +124,13 @@ func TestAMoveAfterAnAbandonedAttempt(t *testing.T) {
 	}, s.verdict())
 }
 
+func TestAProcessThatIsLeftInsideASiteMayHashItsSuccessorsWrites(t *testing.T) {
+	s, a := begin()
+	a.pause(1000, 5).hash(probe.Departed, 1, 1)
+	s.on("a/2", 2).resume(1100, 5).write(3000, 3002, 2).read(4000, 2).hash(probe.Arrived, 1, 2)
+	require.Empty(t, s.verdict().Violations)
+}
+
 func TestBrokenPromises(t *testing.T) {
 	for name, test := range map[string]struct {
 		tell func(s *story, a *actor)
@@ -154,6 +161,14 @@ func TestBrokenPromises(t *testing.T) {
 		"a block is dropped": {func(s *story, a *actor) {
 			a.pause(1000, 5).hash(probe.Departed, 1, 1)
 			s.on("b/1", 2).resume(1100, 5).hash(probe.Arrived, 1, 2)
+		}, []string{SameState}},
+		"a block is dropped inside a site": {func(s *story, a *actor) {
+			a.write(10, 12, 1).pause(1000, 5).say(2000, probe.Event{Kind: probe.Departed})
+			s.on("a/2", 2).resume(1100, 5).read(1500, 1).write(3000, 3002, 2).read(4000, 2).hash(probe.Arrived, 0, 2)
+		}, []string{SameState}},
+		"a page is dropped inside a site, while the disk is written": {func(s *story, a *actor) {
+			a.pause(1000, 5).hash(probe.Departed, 1, 1)
+			s.on("a/2", 2).resume(1100, 5).write(3000, 3002, 2).read(4000, 2).hash(probe.Arrived, 2, 1)
 		}, []string{SameState}},
 		"a stale owner's write is acknowledged": {func(s *story, a *actor) {
 			s.hit("a/1", 1000, 9000)

@@ -32,6 +32,7 @@ type process struct {
 	inFlight          map[uint64]*request
 	departed, arrived *probe.Digest
 	came, gone        clock.Time
+	hashed            clock.Time // when it gave departed
 }
 
 // heldAt reports whether the process was there at an instant, and had yet to run.
@@ -100,7 +101,7 @@ func (h *History) Add(from probe.Process, e probe.Event) {
 			}
 		}
 	case probe.Departed:
-		p.departed = new(e.Digest)
+		p.departed, p.hashed = new(e.Digest), e.At
 	case probe.Arrived:
 		p.arrived = new(e.Digest)
 	case probe.Came:
@@ -146,6 +147,11 @@ func (h *History) cutovers() iter.Seq2[*run, *run] {
 			}
 		}
 	}
+}
+
+// written reports whether a write was sent from one instant to another.
+func (h *History) written(from, to clock.Time) bool {
+	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.Write && from <= r.sent && r.sent <= to })
 }
 
 // fence returns when the desktop first ran in an epoch after this one.
