@@ -127,6 +127,10 @@ func TestAFullDisk(t *testing.T) {
 		free := w.hit(w.FillDisk, host)
 		d.leaves(host) // with its memory, unless that takes longer than this world's short failover_after
 		d.writes()
+		if d.reboots() > 0 {
+			d.rebooted(1)
+			d.stall("yes +.*disk")
+		}
 		free()
 		w.whole()
 		d.judge()
