@@ -68,6 +68,20 @@ func TestLateMovesNeitherStarveNorMakeOthersLate(t *testing.T) {
 	require.Equal(t, b.whole()-b.rate(8), b.rate(0))
 }
 
+func TestAFirstVisitDoesNotStarveBehindEndlessSmallMovesAndCopies(t *testing.T) {
+	b, visit := newBench(usual), waiting(0, firstVisit, usual.OnTime)
+	for ; b.rate(0) == 0; visit.Waited += time.Minute {
+		require.LessOrEqual(t, visit.Waited, usual.Scale.Clock(starvedAfter+Minute), "it starves")
+		b.after(waitingRepeat, visit, waiting(1, commuter, 0), demand(2, AheadClass, 500*mib))
+		require.Greater(t, b.rate(1), b.whole()/2, "the small move goes first")
+	}
+}
+
+func TestLateFirstVisitsDoNotHoldUpALateCommuter(t *testing.T) {
+	require.EqualValues(t, 1, first(t, waiting(0, firstVisit, 3*time.Hour), waiting(1, commuter, 20*time.Minute)))
+	require.EqualValues(t, 1, first(t, waiting(0, firstVisit, 5*time.Hour), waiting(1, commuter, 8*time.Minute)))
+}
+
 func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const rate = 10 * mib

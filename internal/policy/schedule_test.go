@@ -219,12 +219,13 @@ func TestALateDemandDoesNotReviveAFlow(t *testing.T) {
 
 func TestFlowsAreNeverOfferedMoreThanTheLinkHas(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b := newBench(Uplink{Rate: rapid.Int64Range(1, 10000).Draw(t, "mbit") * Mbit, CopyAhead: rapid.Bool().Draw(t, "ahead")})
+		b := newBench(usual)
+		b.policy.Rate, b.policy.CopyAhead = rapid.Int64Range(1, 10000).Draw(t, "mbit")*Mbit, rapid.Bool().Draw(t, "ahead")
 		demands := rapid.Custom(func(t *rapid.T) Demand {
 			d := demand(rapid.Uint64Range(0, 7).Draw(t, "flow"), Class(rapid.IntRange(0, int(AheadClass)).Draw(t, "class")), rapid.Int64Range(0, 1<<34).Draw(t, "bytes"))
 			d.Floor, d.Done = rapid.Int64Range(0, 4*mib).Draw(t, "floor"), rapid.IntRange(0, 9).Draw(t, "done") == 9
 			d.Limit = rapid.OneOf(rapid.Just[int64](math.MaxInt64), rapid.Int64Range(0, 20*mib)).Draw(t, "limit")
-			d.Waited = time.Duration(rapid.IntRange(0, 1000).Draw(t, "waited")) * time.Second
+			d.Waited = time.Duration(rapid.OneOf(rapid.IntRange(0, 1000), rapid.IntRange(0, 20_000)).Draw(t, "waited")) * time.Second
 			return d
 		})
 		for _, batch := range rapid.SliceOf(rapid.SliceOfN(demands, 0, 4)).Draw(t, "demands") {
