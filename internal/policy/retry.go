@@ -26,6 +26,13 @@ func (r *Retries) note(now time.Time, failure Failure, sent int64) {
 	r.wait = min(2*r.wait, retryAtMost)
 }
 
+// Queued says that the transfer has waited so long for its turn on a link that works. That is no time spent failing.
+func (r *Retries) Queued(d time.Duration) {
+	if !r.since.IsZero() {
+		r.since = r.since.Add(d)
+	}
+}
+
 // Move returns when to try a move again that has sent so many bytes in all, or that it should be given up.
 func (r *Retries) Move(now time.Time, failure Failure, sent int64) (wait time.Duration, giveUp bool) {
 	if r.note(now, failure, sent); failure == Held {

@@ -21,7 +21,7 @@ type transfer struct {
 	sender *sender
 	goal   goal // as last acted on
 	flow   *uplink.Flow
-	heard  time.Time // from both schedulers
+	heard  time.Time // from both schedulers, or else when they were first told a need
 
 	session    *session.Session
 	detach     func() bool // lets the session outlast the transfer's context
@@ -52,7 +52,7 @@ func (t *transfer) run(ctx context.Context) error {
 	if err := s.source.Open(ctx); err != nil {
 		return err
 	}
-	t.flow, t.heard = s.mover.cfg.Link.Open(keeper), time.Now()
+	t.flow = s.mover.cfg.Link.Open(keeper)
 	defer t.close()
 	m := &migration{transfer: t}
 	for err = errReplan; errors.Is(err, errReplan); {
@@ -101,13 +101,21 @@ func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) er
 		if t.session != nil {
 			broken = t.session.Context().Done()
 		}
+		var err error
+		began := time.Now()
 		select {
 		case <-changed:
 		case <-time.After(session.DialWithin):
 		case <-broken:
-			return context.Cause(t.session.Context())
+			err = context.Cause(t.session.Context())
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			err = context.Cause(ctx)
+		}
+		if status.Known {
+			t.sender.retries.Queued(time.Since(began))
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -156,7 +164,9 @@ func (t *transfer) want(need policy.Need) {
 	if t.session != nil {
 		need.Bytes += t.session.Backlog()
 	}
-	t.flow.Want(need, t.goal.since)
+	if t.flow.Want(need, t.goal.since); t.heard.IsZero() {
+		t.heard = time.Now()
+	}
 }
 
 // capacity returns the path's rate, as the schedulers have it or else as this site's operator does.
