@@ -140,7 +140,7 @@ func (r *run) peek(ctx context.Context) error {
 	if r.result.Host, err = r.route.Keeper(); err != nil {
 		return err
 	}
-	_, err = r.mirror.Correct(reply.Roots, s.Learn)
+	_, err = r.mirror.Correct(ctx, reply.Roots, s.Learn)
 	return err
 }
 

@@ -21,23 +21,23 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	if err != nil || !due && t.session == nil {
 		return err
 	}
-	turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(), errReplan)
+	look, cancel := context.WithDeadlineCause(turn, s.refresh.NextLook(), errReplan)
 	defer cancel()
 	t.want(need)
 	if t.session == nil {
-		if err := t.queue(turn, granted); err != nil {
+		if err := t.queue(look, granted); err != nil {
 			return err
 		}
-		if exact, err := t.connect(ctx, false); err != nil {
+		if exact, err := t.connect(ctx, turn, false); err != nil {
 			return err
 		} else if !exact {
 			return errReplan
 		}
 	}
-	if err := t.sendRound(turn, policy.Round{Ahead: true}); err != nil {
+	if err := t.sendRound(look, policy.Round{Ahead: true}); err != nil {
 		return err
 	}
-	if err := t.checkpoint(turn); err != nil {
+	if err := t.checkpoint(look); err != nil {
 		return err
 	}
 	t.want(policy.Need{Class: policy.AheadClass, Worth: need.Worth, Spare: need.Spare})

@@ -74,7 +74,7 @@ func (m *migration) connect(ctx, turn context.Context) (release func(), err erro
 			return release, err
 		}
 	}
-	exact, err := t.connect(ctx, known && t.nearEnd())
+	exact, err := t.connect(ctx, ctx, known && t.nearEnd())
 	if err == nil && (!exact || t.plan.sends != nil || time.Since(t.plan.made) > policy.ShortestLook) {
 		err = m.survey(ctx)
 	}

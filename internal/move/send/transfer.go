@@ -121,7 +121,8 @@ func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) er
 }
 
 // connect opens a session with the copy's keeper, and learns what that holds. It reports whether the mirror was right.
-func (t *transfer) connect(ctx context.Context, load bool) (exact bool, err error) {
+// If it has to wait for the link to learn that, and turn ends first, it returns context.Canceled, so that the sender begins anew.
+func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, err error) {
 	s := t.sender
 	s.mover.sessions.Add(1)
 	defer func() {
@@ -147,7 +148,10 @@ func (t *transfer) connect(ctx context.Context, load bool) (exact bool, err erro
 	context.AfterFunc(opened.Context(), cancel)
 	t.session, t.id, t.loading, t.replicas = opened, hello.Session, load, welcome.Replicas
 	t.takesDense = welcome.Dense
-	return s.mirror.Correct(welcome.Roots, opened.Learn)
+	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
+		err = context.Canceled // a session cannot go on with a mirror that may be wrong
+	}
+	return exact, err
 }
 
 // announce tells the ledger of a site before anything is sent there.

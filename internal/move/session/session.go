@@ -345,11 +345,14 @@ func (s *Session) ask(frame any) (any, error) {
 }
 
 // Learn returns the receiver's tree of a volume. It costs little where that is like the guess, and nothing if it is the guess.
-// The answers come the other way, but they keep to the flow's rate, and so wait for its turn.
-func (s *Session) Learn(v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error) {
+// The answers come the other way, but they keep to the flow's rate, and so wait for its turn. Only such a wait ends with ctx.
+func (s *Session) Learn(ctx context.Context, v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
 	descent := hashtree.NewDescent(guess, root)
 	for branches := descent.Next(protocol.MaxBranches); len(branches) > 0; branches = descent.Next(protocol.MaxBranches) {
-		status, err := s.flow.Await(s.ctx)
+		status, err := s.flow.Await(ctx)
 		if err != nil {
 			return nil, err
 		}

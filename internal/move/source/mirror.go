@@ -81,16 +81,16 @@ func (m *Mirror) Lacking() (lacking Pages) {
 }
 
 // A Learner returns a receiver's tree, at a cost that depends on how far that is from a guess.
-type Learner func(v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error)
+type Learner func(ctx context.Context, v protocol.Volume, guess *hashtree.Tree, root page.Hash) (*hashtree.Tree, error)
 
 // Correct makes the mirror exact, given the receiver's roots, and reports whether it already was.
-func (m *Mirror) Correct(roots [protocol.Volumes]page.Hash, learn Learner) (exact bool, err error) {
+func (m *Mirror) Correct(ctx context.Context, roots [protocol.Volumes]page.Hash, learn Learner) (exact bool, err error) {
 	exact = m.known
 	for v := range protocol.Volumes {
 		if !m.Covers(v) || m.theirs.trees[v].Root() == roots[v] {
 			continue
 		}
-		tree, err := learn(v, m.guess(v), roots[v])
+		tree, err := learn(ctx, v, m.guess(v), roots[v])
 		if err != nil {
 			return false, err
 		}
