@@ -99,9 +99,11 @@ func TestAbortAtEveryStageThenMoveToTheSameSiteAndToAnother(t *testing.T) {
 }
 
 func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
-	// A sender rests with what it knows of the standby, streams wait for their next session, and every daemon has one preloader asleep.
-	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*sender\)\.(run|rest)|\(\*Mover\)\.(desktop\.func1|closeWhenDone))|receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|sleep\+.*\n.*/preload\.\(\*Cache\)\.Run)\+`)
-	asleep := regexp.MustCompile(`clock\.Sleep(\+.*\n.*/internal/move/)`) // which counts as a frame of the caller's package
+	// Every daemon has these loops, and they should be asleep.
+	loops := regexp.MustCompile(`/internal/(base/clock\.Sleep|move/standby\.rest)\+.*\n.*/internal/move/(send\.\(\*Mover\)\.Run|preload\.\(\*Cache\)\.Run|standby\.\(\*Shelf\)\.(mend|tidy|keepToQuota))\+`)
+	// A sender rests with what it knows of the standby, and with its own copy open. Streams wait for their next session.
+	waiting := regexp.MustCompile(`/internal/move/(send\.(\(\*sender\)\.(run|rest)|\(\*Mover\)\.(desktop\.func1|closeWhenDone))|` +
+		`receive\.(\(\*Receiver\)\.(serve|Preload)|Listen\.func1)|standby\.(\(\*Shelf\)\.Run(\.func1)?|\(\*Memory\)\.flush))\+`)
 	w := onLoopback(t)
 	d := w.boot("alice", light())
 	for _, name := range stages {
@@ -111,8 +113,8 @@ func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
 			assert.Len(c, w.guests(north), 1)
 			assert.Empty(c, w.guests(south))
 			for _, node := range w.Nodes("") {
-				insides := asleep.ReplaceAllString(w.insides(node), "/internal/move/sleep$1")
-				assert.NotRegexp(c, `/internal/(move/|net/uplink\.\(\*Flow)`, waiting.ReplaceAllString(insides, ""), "at %s", node)
+				insides := loops.ReplaceAllString(w.insides(node), "")
+				assert.NotRegexp(c, `/internal/(move|net/uplink\.\(\*Flow)\S*\+0x`, waiting.ReplaceAllString(insides, ""), "at %s", node)
 				if node.Site() == south {
 					assert.NotRegexp(c, `memfd|\(deleted\)|/internal/(host/machine\.\(\*Pool|guest/nbd\.)`, insides, "at %s", node)
 				}
@@ -126,7 +128,7 @@ func TestAfterEachAbortNothingIsLeftButTheStandby(t *testing.T) {
 	d.goneFrom(south)
 	for _, node := range w.Nodes("") {
 		w.eventually(func(c *assert.CollectT) {
-			assert.NotRegexp(c, `memfd|\(deleted\)|courier|Mover|standby\.\(\*Memory`, w.insides(node), "at %s", node)
+			assert.NotRegexp(c, `memfd|\(deleted\)|/internal/move/(send|session|source)\.|standby\.\(\*Memory`, loops.ReplaceAllString(w.insides(node), ""), "at %s", node)
 		})
 	}
 }
