@@ -1,0 +1,43 @@
+# Rewriting the manual
+
+## The problem
+
+The manual had grown by one feature at a time, and each page used the code's own words. To find out where that hurt, a model that had seen none of the code read the README and the manual,
+except for the pages on performance and sizing, as an operator who knows Proxmox would. It then checked its readings against the code. It is one reader, and the same one then did the rewriting, so the new text has not had a fresh reader.
+
+## What was misread
+
+| The text | The first reading | What is true | What was done |
+|---|---|---|---|
+| "ledger", "lease", "keeper", "heir", "standby", "epoch" | Each was used several pages before the one that defined it. A standby sounded like a running secondary. | A standby is files, or at most a paused process. | A glossary, with Proxmox's counterparts where there are any. |
+| The metric's label `sick`, and the page "Sick nodes" | They are the same state. | That page is about `ailing` nodes. `sick` means unable to write for `failover_after`, and no page said so. | The glossary has every state. |
+| "Checkpoints" in the steps of a virtual machine's move | They are the snapshots from which a lost site recovers. | They only save QEMU's devices ahead of the pause. | The step has another name. |
+| "floor", "image" and "term" | Each has one meaning. | The ownership rules use each in a second sense. | That page now says so. |
+| "The round trip that three in four of 3 s of pings take or pass" | The 75th percentile. | It is the 25th. | The table gives percentiles. |
+| "Late moves that are not worth keeping waiting" | Moves that have been given up on. | They are the small or overdue ones, which go earlier. | The list says that. |
+| "Its replica is level", "sprints", "a lull", "the bar", "parity" | No reading. | Up to date; the last rounds, over UDP; a good moment to pause; its limit; error correction. | The field's words. "Sprint" is defined once, since the code and logs use it. |
+| "Doubt: both wait 90 s if the new site has come no closer" | No reading. | A site that only seems nearer because the current one is congested gets a longer wait. | The table goes from a situation to what `connect` does. |
+| "It does not do so for nodes from which nothing answers" | It refers to the lost-site runbook, just before it. | It refers to an alarm two sentences earlier. A later edit had come between them. | A section on what to do when something fails. |
+| "Nobody copies old files into a node's data folder between two daemons without a reboot" | A detail of a proof. | It is an instruction: reboot after restoring a data folder from a backup. | It is written as one, in bold. |
+| "The stand-in" | Some kind of standby. | It is a test program, and is the default guest. | Its page and the README say what it is. |
+
+Most of the hard sentences had one of three faults: a private word, a clause with its subject left out, or a table's cell that was a fragment. The facts were nearly always right.
+
+## What was stale or contradictory
+
+- The page on scale added a site by editing rosters and restarting daemons. Sites are added by invitation.
+- The page on connections put five packages under `internal/host/gateway`. Four of them are elsewhere.
+- The command-line page had its own account of standbys, from before the present policy. It now links to the one account. So do the accounts of finding a desktop, of protocol versions and of what a gateway is trusted with.
+- The page on scale said that desktops are scanned every 1 to 15 s, and the page on moves at least every ten minutes. The second is right.
+- The README said that one slow disk can stretch a freeze, and the guarantees that it cannot. It takes two.
+- The changelog gave dense encoding's gain as 30%, and the page on moves as a quarter. Both now link to the measurement.
+- The changelog's upgrade steps were scattered through thirty entries, though some must be taken before upgrading.
+
+## Choices
+
+**Rewriting or cutting.** The manual did not get shorter. Nearly every sentence held a limit, a reason or a format, and the hard ones were hard because they were compressed.
+So they were written out, and the README's table now groups the pages so that an operator can see which ones can be skipped.
+
+**The ownership rules** keep their labels and most of their wording, because the code's comments and the formal model cite them, and a looser sentence could change a rule. They gained a summary and a table of terms.
+
+**The product's own words** stay, such as ledger, standby and rush. They are in commands, metrics and messages, so the manual cannot rename them.
