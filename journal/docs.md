@@ -25,7 +25,7 @@ Most of the hard sentences had one of three faults: a private word, a clause wit
 
 ## What was stale or contradictory
 
-- The page on scale added a site by editing rosters and restarting daemons. Sites are added by invitation.
+- The page on scale added a site by editing rosters and restarting daemons. Sites are added by invitation. The new steps for adding and removing a site were then followed on six daemons on one machine, and worked.
 - The page on connections put five packages under `internal/host/gateway`. Four of them are elsewhere.
 - The command-line page had its own account of standbys, from before the present policy. It now links to the one account. So do the accounts of finding a desktop, of protocol versions and of what a gateway is trusted with.
 - The page on scale said that desktops are scanned every 1 to 15 s, and the page on moves at least every ten minutes. The second is right.
