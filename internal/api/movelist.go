@@ -56,7 +56,7 @@ func (s *server) ReportRush(ctx context.Context, q *apiv1.ReportRushRequest) (*a
 	}
 	report := rush.Report(all.GetMoves(), traffic, q.GetUntil().AsTime())
 	report.Since, report.Until, report.DueWithin = q.GetSince(), q.GetUntil(), durationpb.New(s.DueWithin)
-	report.UnreachableSites, report.TruncatedSites = all.GetUnreachableSites(), all.GetTruncatedSites()
+	report.UnreachableSites, report.TruncatedSites, report.LostSites = all.GetUnreachableSites(), all.GetTruncatedSites(), all.GetLostSites()
 	return report, nil
 }
 
@@ -88,6 +88,9 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 		all.TruncatedSites = append(all.TruncatedSites, r.value.GetTruncatedSites()...)
 	}
 	all.Moves = rush.Distinct(all.GetMoves())
+	if !q.GetInFlight() {
+		s.Site.Do(func() { all.LostSites = texts(s.Site.Agent.State().LostSince(q.GetSince().AsTime())) })
+	}
 	return all, traffic, nil
 }
 

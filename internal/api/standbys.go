@@ -45,6 +45,9 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
+			if s.siteLost(site) {
+				return nil, fmt.Errorf("site %s was %w", site, ledger.ErrLost)
+			}
 			return atSite(ctx, s, site, hedgeAfter, peer.ListStandbys, &apiv1.ListStandbysRequest{Name: v.Name, ThisSite: true})
 		}) {
 			site := sites[i]

@@ -46,6 +46,9 @@ A move's time is queued (waiting for its turn on a link), sending, or held by so
 			show.Line(cmd.ErrOrStderr(), "there are more moves: see --limit and --until")
 		}
 		warnOfTruncation(cmd, answer.GetTruncatedSites())
+		if lost := answer.GetLostSites(); len(lost) > 0 {
+			show.Line(cmd.ErrOrStderr(), "%s", lostMoves(lost))
+		}
 		return cmp.Or(err, incomplete(answer.GetUnreachableSites()))
 	})
 }
@@ -72,4 +75,12 @@ func warnOfTruncation(cmd *cobra.Command, sites []string) {
 	if len(sites) > 0 {
 		show.Line(cmd.ErrOrStderr(), "the history at %s no longer reaches back that far, so the earliest moves are missing", strings.Join(sites, ", "))
 	}
+}
+
+func lostMoves(sites []string) string {
+	return "the moves that ended at " + lostText(sites) + ", are missing"
+}
+
+func lostText(sites []string) string {
+	return strings.Join(sites, ", ") + either(len(sites) == 1, ", which was", ", which were") + " declared lost"
 }

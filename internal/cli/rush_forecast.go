@@ -76,6 +76,9 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 	if n := f.GetUnmeasured(); n > 0 {
 		rows = append(rows, []string{"guessed", fmt.Sprintf("the churn of %d of the desktops, which has not been measured yet", n)})
 	}
+	if n := f.GetStranded(); n > 0 {
+		rows = append(rows, []string{"cannot travel", fmt.Sprintf("%d of the desktops to %s; those trips are left out", n, lostText(r.GetLostSites()))})
+	}
 	if n := f.GetStaying(); n > 0 {
 		rows = append(rows, []string{"left out", fmt.Sprintf("%d of the desktops, which are pinned or have no routine that leads anywhere in that time", n)})
 	}

@@ -27,7 +27,7 @@ func newRushReportCommand() *cobra.Command {
 		Long: `Give the share of moves that were on time, their waits and freezes, each link's load, and the slowest moves.
 
 It covers the moves that were requested in the last 24 hours, unless --since says otherwise.
-If a site cannot be reached, the rest is printed, and the exit code is 4.`,
+If a site cannot be reached, or has since been declared lost, the rest is printed, and the exit code is 4.`,
 		Example: `  driftdesk rush report --since 6h
   driftdesk rush report --since 07:00 --until 10:00 --site downtown --json`,
 		Args: takes(),
@@ -43,7 +43,15 @@ If a site cannot be reached, the rest is printed, and the exit code is 4.`,
 		}
 		err = output(report, func(w io.Writer) { printRush(w, report) })
 		warnOfTruncation(cmd, report.GetTruncatedSites())
-		return cmp.Or(err, incomplete(report.GetUnreachableSites()))
+		missing := incomplete(report.GetUnreachableSites())
+		switch lost := report.GetLostSites(); {
+		case len(lost) == 0:
+		case missing == nil:
+			missing = exitf(exitUnreachable, "%s", lostMoves(lost))
+		default:
+			missing = exitf(exitUnreachable, "%v, and %s", missing, lostMoves(lost))
+		}
+		return cmp.Or(err, missing)
 	})
 }
 

@@ -3659,8 +3659,10 @@ type ListMovesResponse struct {
 	// The histories of these no longer reach back to since.
 	TruncatedSites []string   `protobuf:"bytes,4,rep,name=truncated_sites,json=truncatedSites,proto3" json:"truncated_sites,omitempty"`
 	Traffic        []*Traffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These were declared lost after since, or may have been. The moves that ended there are missing for good.
+	LostSites     []string `protobuf:"bytes,6,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMovesResponse) Reset() {
@@ -3724,6 +3726,13 @@ func (x *ListMovesResponse) GetTruncatedSites() []string {
 func (x *ListMovesResponse) GetTraffic() []*Traffic {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *ListMovesResponse) GetLostSites() []string {
+	if x != nil {
+		return x.LostSites
 	}
 	return nil
 }
@@ -3968,8 +3977,10 @@ type ReportRushResponse struct {
 	// Moves that ended at these, or are in flight from them, are missing.
 	UnreachableSites []string `protobuf:"bytes,11,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	TruncatedSites   []string `protobuf:"bytes,12,rep,name=truncated_sites,json=truncatedSites,proto3" json:"truncated_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ListMovesResponse.
+	LostSites     []string `protobuf:"bytes,13,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRushResponse) Reset() {
@@ -4082,6 +4093,13 @@ func (x *ReportRushResponse) GetUnreachableSites() []string {
 func (x *ReportRushResponse) GetTruncatedSites() []string {
 	if x != nil {
 		return x.TruncatedSites
+	}
+	return nil
+}
+
+func (x *ReportRushResponse) GetLostSites() []string {
+	if x != nil {
+		return x.LostSites
 	}
 	return nil
 }
@@ -4434,8 +4452,10 @@ type MeasureRushResponse struct {
 	// In order of name.
 	Desktops         []*DesktopMeasures `protobuf:"bytes,5,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	UnreachableSites []string           `protobuf:"bytes,6,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// All that have been declared lost.
+	LostSites     []string `protobuf:"bytes,7,rep,name=lost_sites,json=lostSites,proto3" json:"lost_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeasureRushResponse) Reset() {
@@ -4506,6 +4526,13 @@ func (x *MeasureRushResponse) GetDesktops() []*DesktopMeasures {
 func (x *MeasureRushResponse) GetUnreachableSites() []string {
 	if x != nil {
 		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *MeasureRushResponse) GetLostSites() []string {
+	if x != nil {
+		return x.LostSites
 	}
 	return nil
 }
@@ -4793,7 +4820,10 @@ type ForecastRushResponse struct {
 	// Above 1, similar desktops were played together in groups of up to this many.
 	LargestGroup uint32 `protobuf:"varint,5,opt,name=largest_group,json=largestGroup,proto3" json:"largest_group,omitempty"`
 	// Commuters whose own churn has never been measured. They are taken to change like the others, if any has been.
-	Unmeasured    uint32 `protobuf:"varint,6,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	Unmeasured uint32 `protobuf:"varint,6,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	// Desktops whose commute, hints or last week of trips name a site that was declared lost.
+	// Their trips to it are left out, and expected.lost_sites names it.
+	Stranded      uint32 `protobuf:"varint,7,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4866,6 +4896,13 @@ func (x *ForecastRushResponse) GetLargestGroup() uint32 {
 func (x *ForecastRushResponse) GetUnmeasured() uint32 {
 	if x != nil {
 		return x.Unmeasured
+	}
+	return 0
+}
+
+func (x *ForecastRushResponse) GetStranded() uint32 {
+	if x != nil {
+		return x.Stranded
 	}
 	return 0
 }
@@ -12892,13 +12929,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tthis_node\x18\n" +
 	" \x01(\bR\bthisNode\x12\x1b\n" +
 	"\tthis_site\x18\v \x01(\bR\bthisSite\x12!\n" +
-	"\fwith_traffic\x18\f \x01(\bR\vwithTraffic\"\xd8\x01\n" +
+	"\fwith_traffic\x18\f \x01(\bR\vwithTraffic\"\xf7\x01\n" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.driftdesk.v1.MoveR\x05moves\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12+\n" +
 	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\x12'\n" +
 	"\x0ftruncated_sites\x18\x04 \x03(\tR\x0etruncatedSites\x12/\n" +
-	"\atraffic\x18\x05 \x03(\v2\x15.driftdesk.v1.TrafficR\atraffic\"\xbe\x01\n" +
+	"\atraffic\x18\x05 \x03(\v2\x15.driftdesk.v1.TrafficR\atraffic\x12\x1d\n" +
+	"\n" +
+	"lost_sites\x18\x06 \x03(\tR\tlostSites\"\xbe\x01\n" +
 	"\aTraffic\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12%\n" +
@@ -12916,7 +12955,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11ReportRushRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"\xcc\x04\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\xeb\x04\n" +
 	"\x12ReportRushResponse\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x128\n" +
@@ -12932,7 +12971,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	" \x03(\rR\n" +
 	"lateSeries\x12+\n" +
 	"\x11unreachable_sites\x18\v \x03(\tR\x10unreachableSites\x12'\n" +
-	"\x0ftruncated_sites\x18\f \x03(\tR\x0etruncatedSites\"\x8e\x03\n" +
+	"\x0ftruncated_sites\x18\f \x03(\tR\x0etruncatedSites\x12\x1d\n" +
+	"\n" +
+	"lost_sites\x18\r \x03(\tR\tlostSites\"\x8e\x03\n" +
 	"\vMoveFigures\x12\x17\n" +
 	"\aon_time\x18\x01 \x01(\rR\x06onTime\x12\x12\n" +
 	"\x04late\x18\x02 \x01(\rR\x04late\x12+\n" +
@@ -12966,7 +13007,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"userSeries\"N\n" +
 	"\x12MeasureRushRequest\x12\x1b\n" +
 	"\tthis_site\x18\x01 \x01(\bR\bthisSite\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xb8\x02\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xd7\x02\n" +
 	"\x13MeasureRushResponse\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
 	"\n" +
@@ -12975,7 +13016,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"due_within\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tdueWithin\x120\n" +
 	"\x05sites\x18\x04 \x03(\v2\x1a.driftdesk.v1.SiteMeasuresR\x05sites\x129\n" +
 	"\bdesktops\x18\x05 \x03(\v2\x1d.driftdesk.v1.DesktopMeasuresR\bdesktops\x12+\n" +
-	"\x11unreachable_sites\x18\x06 \x03(\tR\x10unreachableSites\"k\n" +
+	"\x11unreachable_sites\x18\x06 \x03(\tR\x10unreachableSites\x12\x1d\n" +
+	"\n" +
+	"lost_sites\x18\a \x03(\tR\tlostSites\"k\n" +
 	"\fSiteMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x12\n" +
@@ -13006,7 +13049,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x1a;\n" +
 	"\rLinkMbitEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
 	"\x14ForecastRushResponse\x12<\n" +
 	"\bexpected\x18\x01 \x01(\v2 .driftdesk.v1.ReportRushResponseR\bexpected\x120\n" +
 	"\x05sites\x18\x02 \x03(\v2\x1a.driftdesk.v1.SiteForecastR\x05sites\x12&\n" +
@@ -13015,7 +13058,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rlargest_group\x18\x05 \x01(\rR\flargestGroup\x12\x1e\n" +
 	"\n" +
 	"unmeasured\x18\x06 \x01(\rR\n" +
-	"unmeasured\"\x98\x02\n" +
+	"unmeasured\x12\x1a\n" +
+	"\bstranded\x18\a \x01(\rR\bstranded\"\x98\x02\n" +
 	"\fSiteForecast\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x12\n" +

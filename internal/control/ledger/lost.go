@@ -4,12 +4,37 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // Lost returns the sites that have been declared lost, sorted.
 func (s *State) Lost() []cluster.Site { return slices.Sorted(maps.Keys(s.LostSites)) }
+
+// ActionSiteLost is the action of the event with which a site learns that another was declared lost.
+const ActionSiteLost = "site.lose"
+
+// LostSince is Lost without the sites that the history shows to have been lost already at the given time.
+func (s *State) LostSince(since time.Time) []cluster.Site {
+	lost := s.Lost()
+	if len(lost) == 0 {
+		return nil
+	}
+	declared := map[cluster.Site]time.Time{}
+	for e := range s.Events.Backward {
+		if e.Action == ActionSiteLost {
+			declared[cluster.Site(e.Subject)] = e.Time
+		}
+	}
+	return slices.DeleteFunc(lost, func(site cluster.Site) bool {
+		if at, ok := declared[site]; ok {
+			return at.Before(since)
+		}
+		orders := s.Events.Orders // which have outlasted the declaration
+		return len(orders) > 0 && orders[0].Time.Before(since)
+	})
+}
 
 // LeavingFor reports whether the desktop's attempt waits for the site's verdict.
 func (d *Desktop) LeavingFor(site cluster.Site) bool {

@@ -64,6 +64,6 @@ func (r *report) believe() {
 		r.siteLost(r.by[0])
 		return
 	}
-	event := ledger.Event{Action: "site.lose", Subject: string(r.about), Detail: "as an operator had told site " + string(r.by[0])}
+	event := ledger.Event{Action: ledger.ActionSiteLost, Subject: string(r.about), Detail: "as an operator had told site " + string(r.by[0])}
 	r.Propose(ledger.Order{Command: ledger.LoseSite{Site: r.about, Hearsay: true}, Event: event}, nil)
 }

@@ -88,3 +88,24 @@ func TestAForecastStartsFromWhatHostsHaveMeasured(t *testing.T) {
 	require.Regexp(t, `(?s)south .* 1 Mbit/s +needs \d+ Mbit/s.*LATE.*commuter +- +south +north`, w.must("rush", "forecast", "--link", "south=1", "--commuters", "10"))
 	require.Contains(t, w.fails(refused, "rush", "forecast", "--link", "nowhere=5"), "nowhere")
 }
+
+func TestReportsAndForecastsNameALostSite(t *testing.T) {
+	w := onLoopback(t)
+	move(w.give("ann", "gone", north), south)
+	w.idle("commuter")
+	_, err := w.api.SetCommute(w.soon(), &apiv1.SetCommuteRequest{Name: "commuter", HomeSite: string(north), WorkSite: string(south)})
+	require.NoError(t, err)
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--yes")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("rush", "report").stderr, "ended at south, which was declared lost")
+	})
+
+	w.fails(unreachable, "rush", "report")
+	require.Contains(t, w.on(desk).run("move", "list", "--user", "ann").stderr, "south, which was declared lost")
+	require.Contains(t, w.must("rush", "forecast"), "1 of the desktops to south, which was declared lost")
+	require.Regexp(t, "commuter +north +south +no .*site south was declared lost", w.on(desk).run("desktop", "ready").stdout)
+
+	t.Log("Nothing is missing from a later time.")
+	w.eventually(func(c *assert.CollectT) { assert.Empty(c, w.on(desk).run("rush", "report", "--since", "1s").stderr) })
+}

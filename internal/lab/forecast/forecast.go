@@ -55,6 +55,7 @@ func Run(ctx context.Context, measured *apiv1.MeasureRushResponse, q *apiv1.Fore
 	}
 	answer := p.describe(result)
 	answer.Staying, answer.Expected.UnreachableSites = uint32(staying), measured.GetUnreachableSites()
+	answer.Stranded, answer.Expected.LostSites = stranded(measured, c)
 	return answer, p.findRates(ctx, answer.GetSites())
 }
 

@@ -66,6 +66,7 @@ export function forecast(params) {
     whatIf(params),
     staleness(answer),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Trips from and to there are left out.`),
+    r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Trips from and to there are left out.`),
     Boolean(f.unmeasured) && notice('warn', `The churn of ${plural(num(f.unmeasured), 'desktop')} has not been measured yet, and is guessed.`),
     h('section.card.totals', {}, figures([
       ['Expected on time', h('span', { id: 'expected' }, total.onTimePercent === undefined ? '–' : percent(total.onTimePercent)), `of ${plural(num(total.onTime) + num(total.late), 'move')} by ${clock(r.until, false)}`],

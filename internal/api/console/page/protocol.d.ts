@@ -45,7 +45,7 @@ interface LinkReport {
 }
 
 interface RushReport {
-  until: Timestamp, dueWithin: Duration, total: MoveFigures, links?: LinkReport[], slowest?: Move[], unreachableSites?: string[], truncatedSites?: string[]
+  until: Timestamp, dueWithin: Duration, total: MoveFigures, links?: LinkReport[], slowest?: Move[], unreachableSites?: string[], truncatedSites?: string[], lostSites?: string[]
   seriesStart: Timestamp, step: Duration, onTimeSeries: number[], lateSeries: number[]
 }
 

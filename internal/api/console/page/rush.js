@@ -82,6 +82,7 @@ function report(params) {
     tools,
     staleness(answer),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Moves that ended there, or are in flight from there, are left out.`),
+    r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Moves that ended there are left out.`),
     r.truncatedSites && notice('warn', `The history at ${r.truncatedSites.join(', ')} does not reach back that far.`),
     totals(r),
     ...links.length ? [charts(r, [chosen]), linkCard(links, chosen, params), moveCard(r, params)]
