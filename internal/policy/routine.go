@@ -74,7 +74,7 @@ type Prospect struct {
 	UsualBytes int64
 	UsualStay  time.Duration
 
-	Missed int // trips in a row that have been late
+	Missed int // trips from this site that have been late in a row
 }
 
 // Surprises reports whether a prospect differs enough from the last to look at the desktop at once.
@@ -88,6 +88,9 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 	like := Prospect{Leaves: r.leaves(now, scale, precedents)}
 	like.UsualBytes, like.UsualStay = r.usualStay()
 	for _, t := range slices.Backward(r.Trips) {
+		if t.From != r.Site {
+			continue
+		}
 		if t.Took <= onTime {
 			break
 		}
