@@ -81,8 +81,9 @@ Even on a fast machine there is little to spare, since 98% allows two late moves
 A load of 0.4 s took up to 20 s, with up to six on each node, so a node now does two at a time. That helped on a fast machine, where the slowest regular commuter went from 25 s to 10, and not on a slow one.
 The slow one's profile showed why: loads had 6% of the daemons' time, because they are paced, while the moves that waited for them kept the machine short of cores. Second copies had 10%, and now wait for a calm moment.
 
-Not pacing those loads (`experiments/variants/unpaced-loads.patch`) first looked like the answer, with 98.3% on the machine that had given 85%. Five more runs, on a later build and slower machines, had violations in four,
-and stampede.toml had 122. No paced run of the rush was made on that build, so the patch may not be the cause. But a late move is better than a broken promise, and it was left out.
+Not pacing those loads (`experiments/variants/unpaced-loads.patch`) first looked like the answer, with 98.3% on the machine that had given 85%. Five more runs, on a later build and slower machines, had violations in four.
+No paced run of the rush was made on that build, so the patch may not be the cause. But a late move is better than a broken promise, and it was left out.
+It made no difference to stampede.toml on one machine, which missed its goals either way: 122 violations and 84.6% arrived with it, and 116 and 84.4% without.
 
 The worst of those runs showed a loop. Starved nodes declared themselves ailing in turn, each standby went to whichever node was well, and its move waited while that node was filled: 553 such waits.
 An ailing node that has the standby now comes before a well one that has not. That has a test of the ledger, and no run of the rush yet.
