@@ -4294,7 +4294,7 @@ type LinkReport struct {
 	// Those to the site, or those from it.
 	Moves *MoveFigures `protobuf:"bytes,3,opt,name=moves,proto3" json:"moves,omitempty"`
 	Use   *LinkUse     `protobuf:"bytes,4,opt,name=use,proto3" json:"use,omitempty"`
-	// The late moves that lost more time in the queue for this link than to anything that held them.
+	// The late moves that this link limited, and that lost more time to queueing and sending than to anything that held them.
 	MadeLate uint32 `protobuf:"varint,5,opt,name=made_late,json=madeLate,proto3" json:"made_late,omitempty"`
 	// In bytes a second.
 	MoveSeries      []uint64 `protobuf:"varint,6,rep,packed,name=move_series,json=moveSeries,proto3" json:"move_series,omitempty"`

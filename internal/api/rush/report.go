@@ -50,10 +50,12 @@ func Report(moves []*apiv1.Move, traffic map[string][]*apiv1.Traffic, until time
 	}
 	slices.SortFunc(report.Slowest, Slower)
 	report.Slowest = report.Slowest[:min(len(report.Slowest), slowestShown)]
+	madeLate := blame(moves, traffic)
 	for _, site := range slices.Sorted(maps.Keys(traffic)) {
-		report.Links = append(report.Links,
-			link(site, In, to[site], traffic[site], (*apiv1.Traffic).GetIn, axis),
-			link(site, Out, from[site], traffic[site], (*apiv1.Traffic).GetOut, axis))
+		in := link(site, In, to[site], traffic[site], (*apiv1.Traffic).GetIn, axis)
+		out := link(site, Out, from[site], traffic[site], (*apiv1.Traffic).GetOut, axis)
+		in.MadeLate, out.MadeLate = madeLate[end{site, In}], madeLate[end{site, Out}]
+		report.Links = append(report.Links, in, out)
 	}
 	return report
 }
@@ -100,12 +102,6 @@ func link(site, direction string, moves []*apiv1.Move, traffic []*apiv1.Traffic,
 		l.UserSeries[step] += axis.rate(use.GetUserBytes())
 	}
 	l.Use.Full = durationpb.New(full)
-	for _, m := range moves {
-		spent := m.GetTimeSpent()
-		if m.GetPunctuality() == apiv1.Punctuality_PUNCTUALITY_LATE && spent.GetQueuedAt() == site && spent.GetQueued().AsDuration() > spent.GetHeld().AsDuration() {
-			l.MadeLate++
-		}
-	}
 	return l
 }
 

@@ -82,3 +82,28 @@ func TestSeriesHoldEveryMoveAndByte(t *testing.T) {
 		require.InDelta(t, len(moves), bytes/1e9, 0.01)
 	})
 }
+
+// minute returns a period of traffic, alike in both directions.
+func minute(n int, capacity uint64, full time.Duration) *apiv1.Traffic {
+	use := &apiv1.LinkUse{Capacity: capacity, Full: durationpb.New(full)}
+	return &apiv1.Traffic{Start: timestamppb.New(dawn.Add(time.Duration(n) * time.Minute)), Length: durationpb.New(time.Minute), In: use, Out: use}
+}
+
+func TestAReportBlamesTheLinkThatLimitedAMove(t *testing.T) {
+	const short, long = 2 * time.Second, 50 * time.Second
+	for name, c := range map[string]struct {
+		queued, sending time.Duration
+		hills, town     *apiv1.Traffic
+		want            map[end]uint32
+	}{
+		"it sent on a full link":          {short, long, minute(0, 100, 0), minute(0, 2, long), map[end]uint32{{"town", In}: 1}},
+		"it queued at the end with room":  {long, short, minute(0, 100, 0), minute(0, 2, long), map[end]uint32{{"town", In}: 1}},
+		"it sent on two full links":       {short, long, minute(0, 2, long), minute(0, 100, long), map[end]uint32{{"hills", Out}: 1}},
+		"it queued for one of two":        {long, short, minute(0, 100, long), minute(0, 2, long), map[end]uint32{{"hills", Out}: 1}},
+		"links were full at another time": {short, long, minute(-1, 100, long), minute(1, 2, long), map[end]uint32{}},
+	} {
+		m := arrival("d", c.queued+c.sending, "hills")
+		m.Punctuality, m.TimeSpent.Queued, m.TimeSpent.Sending = apiv1.Punctuality_PUNCTUALITY_LATE, durationpb.New(c.queued), durationpb.New(c.sending)
+		require.Equal(t, c.want, blame([]*apiv1.Move{m}, map[string][]*apiv1.Traffic{"hills": {c.hills}, "town": {c.town}}), name)
+	}
+}
