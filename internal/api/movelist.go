@@ -55,6 +55,7 @@ func (s *server) ReportRush(ctx context.Context, q *apiv1.ReportRushRequest) (*a
 		return nil, err
 	}
 	report := rush.Report(all.GetMoves(), traffic, q.GetUntil().AsTime())
+	rush.AddNeeds(report, all.GetMoves(), s.DueWithin)
 	report.Since, report.Until, report.DueWithin = q.GetSince(), q.GetUntil(), durationpb.New(s.DueWithin)
 	report.UnreachableSites, report.TruncatedSites, report.LostSites = all.GetUnreachableSites(), all.GetTruncatedSites(), all.GetLostSites()
 	return report, nil

@@ -79,6 +79,14 @@ func printRush(w io.Writer, r *apiv1.ReportRushResponse) {
 	}
 	show.Table(w, rows)
 	show.Section(w, linkRows(r.GetLinks()))
+	gap := "\n"
+	for _, l := range r.GetLinks() {
+		if need := l.GetNeededCapacity(); need > 0 {
+			fmt.Fprint(w, gap)
+			gap = ""
+			show.Line(w, "%s %s needed a capacity of at least %s to carry what its moves sent on time.", l.GetSite(), l.GetDirection(), show.Rate(need))
+		}
+	}
 	if len(r.GetSlowest()) > 0 {
 		fmt.Fprintln(w, "\nThe slowest moves:")
 		show.Table(w, moveRows(r.GetSlowest()))

@@ -3812,7 +3812,7 @@ type LinkUse struct {
 	MoveBytes      uint64                 `protobuf:"varint,1,opt,name=move_bytes,json=moveBytes,proto3" json:"move_bytes,omitempty"`
 	CopyAheadBytes uint64                 `protobuf:"varint,2,opt,name=copy_ahead_bytes,json=copyAheadBytes,proto3" json:"copy_ahead_bytes,omitempty"`
 	UserBytes      uint64                 `protobuf:"varint,3,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
-	// In bytes a second, as last estimated. Zero if the link was idle throughout.
+	// In bytes a second, as last estimated. A report gives the median while it was full, if it was. Zero if the link was idle throughout.
 	Capacity uint64 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// For how long it carried over four fifths of that.
 	Full *durationpb.Duration `protobuf:"bytes,5,opt,name=full,proto3" json:"full,omitempty"`
@@ -4300,8 +4300,11 @@ type LinkReport struct {
 	MoveSeries      []uint64 `protobuf:"varint,6,rep,packed,name=move_series,json=moveSeries,proto3" json:"move_series,omitempty"`
 	CopyAheadSeries []uint64 `protobuf:"varint,7,rep,packed,name=copy_ahead_series,json=copyAheadSeries,proto3" json:"copy_ahead_series,omitempty"`
 	UserSeries      []uint64 `protobuf:"varint,8,rep,packed,name=user_series,json=userSeries,proto3" json:"user_series,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The least capacity that would have carried what its moves sent by their due times, with no other traffic.
+	// Zero unless it made moves late, and while an overdue move is in flight.
+	NeededCapacity uint64 `protobuf:"varint,9,opt,name=needed_capacity,json=neededCapacity,proto3" json:"needed_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkReport) Reset() {
@@ -4388,6 +4391,13 @@ func (x *LinkReport) GetUserSeries() []uint64 {
 		return x.UserSeries
 	}
 	return nil
+}
+
+func (x *LinkReport) GetNeededCapacity() uint64 {
+	if x != nil {
+		return x.NeededCapacity
+	}
+	return 0
 }
 
 type MeasureRushRequest struct {
@@ -12992,7 +13002,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06Spread\x121\n" +
 	"\x06median\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06median\x12+\n" +
 	"\x03p95\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03p95\x12+\n" +
-	"\x03max\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03max\"\xa3\x02\n" +
+	"\x03max\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03max\"\xcc\x02\n" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1c\n" +
@@ -13004,7 +13014,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"moveSeries\x12*\n" +
 	"\x11copy_ahead_series\x18\a \x03(\x04R\x0fcopyAheadSeries\x12\x1f\n" +
 	"\vuser_series\x18\b \x03(\x04R\n" +
-	"userSeries\"N\n" +
+	"userSeries\x12'\n" +
+	"\x0fneeded_capacity\x18\t \x01(\x04R\x0eneededCapacity\"N\n" +
 	"\x12MeasureRushRequest\x12\x1b\n" +
 	"\tthis_site\x18\x01 \x01(\bR\bthisSite\x12\x1b\n" +
 	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xd7\x02\n" +

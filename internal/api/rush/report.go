@@ -101,7 +101,7 @@ func link(site, direction string, moves []*apiv1.Move, traffic []*apiv1.Traffic,
 		l.CopyAheadSeries[step] += axis.rate(use.GetCopyAheadBytes())
 		l.UserSeries[step] += axis.rate(use.GetUserBytes())
 	}
-	l.Use.Full = durationpb.New(full)
+	l.Use.Full, l.Use.Capacity = durationpb.New(full), cmp.Or(capacityWhileFull(traffic, side, full), l.GetUse().GetCapacity())
 	return l
 }
 

@@ -107,3 +107,23 @@ func TestAReportBlamesTheLinkThatLimitedAMove(t *testing.T) {
 		require.Equal(t, c.want, blame([]*apiv1.Move{m}, map[string][]*apiv1.Traffic{"hills": {c.hills}, "town": {c.town}}), name)
 	}
 }
+
+func TestAReportGivesTheCapacityThatALinkHadAndNeeded(t *testing.T) {
+	const due = 1000 * time.Second
+	var moves []*apiv1.Move
+	for _, after := range []time.Duration{time.Hour, 0, due, due} { // the last two need most: 6 MB in 1000 s
+		m := arrival("d", 20*time.Minute, "town")
+		m.Requested, m.BytesSent = timestamppb.New(dawn.Add(after)), 3e6
+		moves = append(moves, m)
+	}
+	links := func() []*apiv1.LinkReport {
+		r := Report(moves, map[string][]*apiv1.Traffic{"town": {minute(0, 2, time.Minute), minute(1, 41, 10*time.Second), minute(2, 41, 0)}}, dawn.Add(2*time.Hour))
+		AddNeeds(r, moves, due)
+		return r.GetLinks()
+	}
+	require.EqualValues(t, 2, links()[0].GetUse().GetCapacity(), "its rate was raised late")
+	require.EqualValues(t, 6000, links()[0].GetNeededCapacity())
+	require.Zero(t, links()[1].GetNeededCapacity())
+	moves[0].Ended = nil
+	require.Zero(t, links()[0].GetNeededCapacity(), "a move has more to send")
+}
