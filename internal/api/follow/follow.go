@@ -121,7 +121,7 @@ func (s *Session) Err() error {
 	} else if !errors.Is(err, gateway.ErrRevoked) || errors.Is(err, pki.ErrExpired) || errors.Is(err, pki.ErrRevoked) {
 		return err
 	}
-	return fmt.Errorf("the desktop has been deleted, or given to another user: %w", err)
+	return fmt.Errorf("the desktop has been deleted, given to another user, or recovered from a checkpoint that is older than this token; ask for a new token: %w", err)
 }
 
 // Close ends every connection. A move that has been requested goes on.

@@ -212,6 +212,7 @@ func assigningCuts(w *world) {
 	require.Equal(w.t, "shared belongs to user "+bob+"\n", w.must("desktop", "assign", "shared", "--user", bob))
 	w.cut(conn)
 	c.quits("given to another user")
+	require.Regexp(w.t, "recovered .* ask for a new token", c.said())
 	require.NotContains(w.t, c.said(), "revoked")
 	second.connect("shared", "--follow=false").dial()
 }
