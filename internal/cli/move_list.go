@@ -41,7 +41,13 @@ A move's time is queued (waiting for its turn on a link), sending, or held by so
 		if err != nil {
 			return err
 		}
-		err = output(answer, func(w io.Writer) { show.Table(w, moveRows(answer.GetMoves())) })
+		err = output(answer, func(w io.Writer) {
+			if len(answer.GetMoves()) == 0 {
+				show.Line(w, "No move matches.")
+				return
+			}
+			show.Table(w, moveRows(answer.GetMoves()))
+		})
 		if answer.GetMore() {
 			show.Line(cmd.ErrOrStderr(), "there are more moves: see --limit and --until")
 		}
