@@ -37,15 +37,17 @@ func forecastMove(cmd *cobra.Command, api *client.Client, name, to string, outpu
 		rows = append(rows,
 			[]string{"changing", show.Bytes(f.GetDirtyBytesPerSecond()) + "/s, on a link of " + show.Bytes(f.GetLinkBytesPerSecond()) + "/s"},
 			[]string{"time", show.Duration(f.GetDuration())},
-			[]string{"freeze", show.Duration(f.GetFreeze())},
 		)
-		if f.GetMovesAhead() > 0 {
-			rows = append(rows, []string{"of which queued", fmt.Sprintf("%s, at place %d on the link", show.Duration(f.GetQueued()), f.GetMovesAhead()+1)})
+		if queued := show.Duration(f.GetQueued()); f.GetMovesAhead() > 0 {
+			rows = append(rows, []string{"of which queued", fmt.Sprintf("%s, at place %d on the link", queued, f.GetMovesAhead()+1)})
+		} else if f.GetQueued().AsDuration() > 0 {
+			rows = append(rows, []string{"of which queued", queued + ", behind copying ahead, since it would be late anyway"})
 		}
+		rows = append(rows, []string{"freeze", show.Duration(f.GetFreeze())})
 		if f.GetWait() != "" {
 			rows = append(rows, []string{"would wait", f.GetWait()})
 		}
-		show.Line(w, "Forecast for a move of %s to %s that has the link to itself. Nothing has changed.", name, to)
+		show.Line(w, "Forecast for a move of %s to %s. Nothing has changed.", name, to)
 		show.Table(w, rows)
 	})
 }

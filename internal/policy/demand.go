@@ -50,6 +50,9 @@ type Need struct {
 
 	// Session says that the flow, once granted, opens a session that costs both its nodes work.
 	Session bool `cbor:",omitempty"`
+
+	// Replaces is the number of its node's copy ahead that a forecast move would take over, and so would not wait for. It changes no grant's rate.
+	Replaces uint64 `cbor:",omitempty"`
 }
 
 // A FlowID names a flow.

@@ -23,6 +23,7 @@ type plan struct {
 
 	place    int   // moves so far
 	before   int64 // and their bytes
+	behind   bool  // before now includes the useful copies ahead
 	called   counts[cluster.Site]
 	sessions counts[cluster.Node]
 }
@@ -73,7 +74,7 @@ func (p *plan) offerAll(flows []*entry) {
 
 // offerLate deals with the moves that wait for some copies ahead, and tells them of that wait.
 func (p *plan) offerLate(flows, behind []*entry) {
-	if len(flows) > 0 && p.uplink.CopyAhead {
+	if p.behind = len(flows) > 0 && p.uplink.CopyAhead; p.behind {
 		for _, e := range behind {
 			p.before += e.Bytes
 		}
@@ -166,12 +167,23 @@ func (p *plan) answer(e *entry, rate int64) {
 	}
 	g := Grant{
 		Flow: e.Flow, Down: e.Down, Seq: p.seq, Rate: rate,
-		Capacity: p.capacity.found, Ceiling: p.capacity.ceiling, Place: p.place, Wait: OnLink(p.before, p.total),
+		Capacity: p.capacity.found, Ceiling: p.capacity.ceiling, Place: p.place, Wait: p.wait(e),
 	}
 	g.Quiet = quiet(e, g)
 	if e.grant, e.sent, e.asked, p.grants = g, p.now, false, append(p.grants, g); rate > 0 {
 		p.attend(e)
 	}
+}
+
+// wait returns how long the link would take for all that comes before a flow.
+func (p *plan) wait(e *entry) time.Duration {
+	before := p.before
+	if p.behind && e.Replaces != 0 {
+		if own := p.flows[FlowID{e.Flow.Node, e.Replaces}]; own != nil && !own.Done && own.Class == AheadClass && !own.Spare {
+			before -= own.Bytes
+		}
+	}
+	return OnLink(before, p.total)
 }
 
 // quiet returns how long a flow may stay silent. A successor to the scheduler hears of it only after that, so a move near its turn may not.

@@ -260,3 +260,13 @@ func (b *bench) requireSound(t require.TestingT) {
 	}
 	require.True(t, used <= b.whole() || !differs(used, b.whole()), "%d of %d", used, b.whole())
 }
+
+func TestALateMoveIsNotToldToWaitForTheCopyThatItReplaces(t *testing.T) {
+	b := newBench(usual)
+	late := demand(3, MoveClass, 20<<30)
+	b.after(0, demand(1, AheadClass, 100*mib), demand(2, AheadClass, 300*mib), late)
+	require.Equal(t, OnLink(400*mib, b.whole()), b.granted[3].Wait)
+	late.Replaces = 2
+	b.after(0, late)
+	require.Equal(t, OnLink(100*mib, b.whole()), b.granted[3].Wait)
+}

@@ -33,7 +33,8 @@ type Estimate struct {
 	DirtyRate, LinkRate int64 // bytes a second, on the link
 	Time, Freeze        time.Duration
 
-	// Place is how many moves would be ahead of it on its links. Time includes Queued, the wait for those.
+	// Place is how many moves would be ahead of it on its links. Time includes Queued, the wait for those
+	// and, if it would be late, for copies ahead.
 	Place  int
 	Queued time.Duration
 }
@@ -45,11 +46,17 @@ type Forecaster struct {
 
 	// Read lends use a desktop's open source.
 	Read func(ctx context.Context, desktop string, use func(context.Context, *source.Source) error) error
+
+	// FlowTo returns the number of the flow that copies a desktop ahead to a site, or zero.
+	FlowTo func(desktop string, site cluster.Site) uint64
 }
 
 // Run forecasts a move to a site, or to one of its nodes.
 func (f Forecaster) Run(ctx context.Context, name string, site cluster.Site, node cluster.Node) (Estimate, error) {
 	r := run{cfg: f.Config, route: f.Streams.Route(site, node, ""), node: node}
+	r.need = func() policy.Need {
+		return policy.Need{Class: policy.MoveClass, Bytes: r.prediction.Bytes, Screen: f.Config.Link.UserRate(name, site), Replaces: f.FlowTo(name, site)}
+	}
 	err := f.Read(ctx, name, func(ctx context.Context, s *source.Source) error {
 		r.source, r.mirror = s, s.Mirror(site, protocol.Trees{})
 		return r.estimate(ctx)
@@ -71,6 +78,7 @@ type run struct {
 	node   cluster.Node
 	source *source.Source
 	mirror *source.Mirror
+	need   func() policy.Need // has all that the move would be ranked by
 
 	prediction policy.Prediction
 	result     Estimate
@@ -150,7 +158,7 @@ func (r *run) askQueue(ctx context.Context) error {
 	defer cancel()
 	flow, e := r.cfg.Link.Open(r.result.Host), &r.result
 	defer flow.Close()
-	flow.Want(policy.Need{Class: policy.MoveClass, Bytes: r.prediction.Bytes}, time.Now())
+	flow.Want(r.need(), time.Now())
 	for {
 		status, changed := flow.Watch()
 		if status.Known {

@@ -243,6 +243,16 @@ type Lag struct {
 	Roots [protocol.Volumes]page.Hash
 }
 
+// FlowTo returns the number of the latest flow that has copied the desktop ahead to the site, or zero.
+func (m *Mover) FlowTo(name string, site cluster.Site) uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.desktops[name]; d != nil && d.senders[target{site: site}] != nil {
+		return d.senders[target{site: site}].flow.Load()
+	}
+	return 0
+}
+
 // Lags returns the sites to which this node copies the desktop. A lag is zero until it has been measured.
 func (m *Mover) Lags(name string) map[cluster.Site]Lag {
 	m.mu.Lock()

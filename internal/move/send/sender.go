@@ -31,6 +31,7 @@ type sender struct {
 	changed chan struct{}
 	lag     atomic.Pointer[Lag]
 	reading atomic.Pointer[reading]
+	flow    atomic.Uint64 // the number of its latest transfer's
 	tracker tracker
 
 	// These belong to the sender's goroutine.

@@ -53,6 +53,7 @@ func (t *transfer) run(ctx context.Context) error {
 		return err
 	}
 	t.flow = s.mover.cfg.Link.Open(keeper)
+	s.flow.Store(t.flow.Number())
 	defer t.close()
 	m := &migration{transfer: t}
 	for err = errReplan; errors.Is(err, errReplan); {

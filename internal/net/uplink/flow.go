@@ -52,6 +52,9 @@ func (l *Link) open(to cluster.Node, outside, inbound bool) *Flow {
 	return f
 }
 
+// Number returns what tells the flow from its node's others.
+func (f *Flow) Number() uint64 { return f.claim.ID.Number }
+
 // Close gives up the flow's place.
 func (f *Flow) Close() {
 	close(f.closed)
