@@ -154,7 +154,10 @@ func (t *tracker) describe(held string) Progress {
 		return p
 	}
 	if s := t.flow.Status(); s.Known {
-		p.LinkRate, p.Place, p.Arrival = s.Capacity, s.Place, s.Wait+policy.OnLink(s.Bytes, s.Capacity)+p.Freeze
+		// A move that has yet to learn what its receiver holds has only a nominal size, and so no true place or forecast.
+		if p.LinkRate = s.Capacity; s.Bytes != policy.InquiryBytes {
+			p.Place, p.Arrival = s.Place, s.Wait+policy.OnLink(s.Bytes, s.Capacity)+p.Freeze
+		}
 		if s.Rate == 0 {
 			p.Stage = Waiting
 		}
