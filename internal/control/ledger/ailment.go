@@ -71,7 +71,7 @@ type SetAilment struct{ Ailment }
 
 func (SetAilment) needs() int { return AilmentsSince }
 
-func (c SetAilment) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c SetAilment) apply(t *txn) error {
 	node := t.by.Node
 	n := t.Nodes[node]
 	was := n.Ailment
