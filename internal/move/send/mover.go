@@ -35,6 +35,10 @@ const sizingWork = 10 * time.Millisecond
 // sessionWork is about what the smallest move costs all the nodes that take part in it.
 const sessionWork = 250 * time.Millisecond
 
+// A node whose bulk work has less than this share puts off copying ahead while it sends moves, or has lately taken one in.
+// It does so for at most mostPutOff at a time.
+const rushedBelow, arrivalsWithin, mostPutOff = 2, 5 * time.Second, 30 * time.Second
+
 const inquiriesEachSecond, inquiriesAtOnce = 0.5, 4
 
 // A Mover carries out the moves of the desktops that its node hosts, and copies them ahead to where they are likely to go.
@@ -59,6 +63,8 @@ type Mover struct {
 	mu       sync.Mutex
 	desktops map[string]*desktop
 	origins  map[string]origin
+
+	lastArrival time.Time
 }
 
 // An origin is where a desktop has just come from, and the standby that it left there.
@@ -114,7 +120,15 @@ func (m *Mover) Close() {
 func (m *Mover) Arrived(name string, epoch cluster.Epoch, from cluster.Node, left protocol.Trees) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.origins[name] = origin{epoch, from, left}
+	m.origins[name], m.lastArrival = origin{epoch, from, left}, time.Now()
+}
+
+// rushed reports whether the node is short of cores or disk while desktops are moving to it or from it.
+func (m *Mover) rushed() bool {
+	m.mu.Lock()
+	receiving := time.Since(m.lastArrival) < arrivalsWithin
+	m.mu.Unlock()
+	return pace.Share() < rushedBelow && (receiving || m.Moving())
 }
 
 func (m *Mover) hosts(record *ledger.Desktop) bool {

@@ -38,6 +38,7 @@ type sender struct {
 	route   *session.Route
 	mirror  *source.Mirror
 	created time.Time
+	putOff  time.Time // since when copying ahead has been
 	refresh policy.Refresh
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
