@@ -44,8 +44,18 @@ Raising the share of the link that flows are granted from 94.5% to 95.8% gave 0.
 
 ## Fairness
 
-After five late trips in a row, each further one makes a desktop four times cheaper. At 1.25 times the load nobody was late on all trips, with the rule or without it.
-So the rule matters only at heavier loads.
+From the fifth late trip in a row, each one makes a desktop four times cheaper. My first version counted all trips, and a simulated week gave exactly the same figures with the rule and without it.
+I took that for a link with room. In fact the rule never fired: heavy users were on time each morning and late each evening. So the trips from each site are now counted apart.
+
+| A week, seed 1 | Late on the same trip all 7 days, at 1.25 and 1.5 times the load | Mean on time at 1.25 | At 1.5 |
+|---|---|---|---|
+| All trips counted | 12 and 79 | 95.8 | 92.4 |
+| Each site's, from the second | 0 and 0 | 95.8 | 90.3 |
+| From the third | 0 and 0 | 95.8 | 91.4 |
+| From the fourth | 0 and 0 | 95.8 | 91.5 |
+
+At 1.5 times the load, the day on which the heavy users get their turn falls to 85%, because they all get it at once. Spreading those turns would be better, and is not done.
+I kept the fifth, the rarest that still fits in a week. That also leaves the fifth day, which the other figures measure, without such a turn, so `docs/performance.md` gives the week too.
 
 ## What is still missed
 
