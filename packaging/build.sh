@@ -12,7 +12,7 @@ cp -r packaging/root/. "$root"
 chmod -R u+w,go=rX "$root"
 install -D "$out/driftdesk" "$root/usr/bin/driftdesk"
 install -D -m 644 LICENSE "$root/usr/share/doc/driftdesk/copyright"
-cp -r --parents README.md docs deploy/alerts.yml "$root/usr/share/doc/driftdesk"
+cp -r --parents README.md CHANGELOG.md docs deploy/alerts.yml "$root/usr/share/doc/driftdesk"
 GOARCH='' go run ./cmd/driftdesk completion bash | install -D -m 644 /dev/stdin "$root/usr/share/bash-completion/completions/driftdesk"
 
 # Go's v1.2.3-0.DATE-COMMIT comes before v1.2.3, and so does Debian's 1.2.3~0.DATE~COMMIT.
