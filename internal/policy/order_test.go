@@ -80,6 +80,12 @@ func TestAFirstVisitDoesNotStarveBehindEndlessSmallMovesAndCopies(t *testing.T) 
 func TestLateFirstVisitsDoNotHoldUpALateCommuter(t *testing.T) {
 	require.EqualValues(t, 1, first(t, waiting(0, firstVisit, 3*time.Hour), waiting(1, commuter, 20*time.Minute)))
 	require.EqualValues(t, 1, first(t, waiting(0, firstVisit, 5*time.Hour), waiting(1, commuter, 8*time.Minute)))
+	for _, scale := range []int64{1, 32} { // the lab's, and true size
+		visit := waiting(0, 115*mib*scale, 500*time.Second*time.Duration(scale))
+		b := newBench(usual)
+		b.after(0, visit, waiting(1, 3*mib*scale, 14*time.Second*time.Duration(scale)))
+		require.GreaterOrEqual(t, b.rate(1), b.whole()/leastLanes, "a starved move, and the other lanes, may take a part")
+	}
 }
 
 func TestAsManyMovesAreAdmittedAsCanAllBeOnTime(t *testing.T) {
