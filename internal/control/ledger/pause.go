@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -10,6 +11,9 @@ import (
 
 // ErrPaused refuses to copy a desktop, or to open an attempt. The request stays, and waits.
 var ErrPaused = errors.New("moves are paused")
+
+// keptPauses is more orders than operators give while a copy of one can still be on its way.
+const keptPauses = 16
 
 // A Pause is an operator's order that moves stop, or go on. Of two, the one issued later holds.
 type Pause struct {
@@ -42,7 +46,12 @@ func (c SetPause) apply(t *txn) error {
 	for _, site := range c.Sites {
 		order := c.Pause
 		switch {
+		case site == t.Site && slices.Contains(t.ObeyedPauses, order.Issued.UnixNano()):
+			// An order is sent to several nodes if the first is slow, and that one's copy may come after a later order.
 		case site == t.Site && (c.Direct || order.Issued.After(t.Pause.Issued)):
+			if t.Version > firstVersion {
+				t.ObeyedPauses = append([]int64{order.Issued.UnixNano()}, t.ObeyedPauses[:min(len(t.ObeyedPauses), keptPauses-1)]...)
+			}
 			if order.Issued.Before(t.Pause.Issued) {
 				order.Issued = t.Pause.Issued
 			}

@@ -52,6 +52,9 @@ type State struct {
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
 
+	// ObeyedPauses is when the latest orders that this site obeyed were issued. It is replaced, never changed.
+	ObeyedPauses []int64 `cbor:",omitempty"`
+
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
 	speaks int // the version of this daemon
