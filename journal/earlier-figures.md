@@ -1,0 +1,222 @@
+# Figures from earlier builds
+
+These stood in `docs/performance.md`, and describe builds that have since been replaced. Most are from 53778b1 or before, whose policy refreshed the standby that lacked most and gave moves no due time.
+They still show what each part contributes, and what separate machines found. One is known to be wrong for 5ede9da: at double the churn that build had 76% on time, and not 92%.
+It also had 97.3% in a later whole rush on separate machines, where the run below has 63%. **Large** machines have 32 cores, and **small** ones 8.
+
+## The rush hour
+
+rush-hour.toml, on an otherwise idle large machine. It needs about 24 GB of memory and 35 GB of disk. A lab second stands for 32, so a move is on time within 28 s.
+The baseline and commit 53778b1 ran in turn.
+
+| | Seed 1 | Seed 2 | Seed 3 | Goal | Baseline, seeds 1, 2, 3 |
+|---|---|---|---|---|---|
+| On time | 99.17% | 98.33% | 100% | 98% | 0% |
+| Regulars, p50 | 0.58 s | 0.67 s | 0.58 s | 1 s | none arrives |
+| Regulars, p99 | 1.69 s | **3.90 s** | 2.49 s | 3.75 s | |
+| Slowest move | 30.0 s | **51.4 s** | 26.9 s | 50 s | |
+| Freeze, p99 | 157 ms | 140 ms | 147 ms | 200 ms | |
+| Desktops' speed, p1 | 100% | 100% | 100% | 90% | 100% |
+| Violations | **9** | 0 | **68** | 0 | 6, 72, 0 |
+| The longest wait for a disk | **781 ms** | 320 ms | **2,988 ms** | 500 ms | 597, 1,880, 272 ms |
+| The machine's own longest sync | 327 ms | 65 ms | 1,249 ms | | 242, 1,149, 114 ms |
+
+The medians meet every time goal. Seed 2's three first visits are large and come at once, and its morning needs 47 s of the link.
+The violations that were read, three of each run, are waits for a disk in the unshaped set-up, when all the lab's nodes write 35 GB to one disk. They come with that disk's slow syncs, on the baseline too. No write was lost, and no freeze passed 168 ms.
+
+![The share of moves that have arrived, against time](arrivals.svg)
+
+The curves, and the next two tables, are from builds that lack today's [handling of a crowded link](../docs/moves.md#the-schedule).
+
+### Where the link becomes too small
+
+These are the same rush hour with every size and link halved, on small machines, which leaves its times as they are. Incompressible content is at a quarter.
+Each cell is the median of seeds 1 to 3, with the worst in brackets. "Never" is a move that had not arrived after 90 s.
+
+```sh
+experiments/sweep/sweep.py write DIR 0.5    # then run each, and: sweep.py table REPORT...
+```
+
+| | On time, % | Regulars p50, s | Regulars p99, s | Slowest, s |
+|---|---|---|---|---|
+| As it is | 99.2 (98.3) | 0.72 (0.85) | 2.8 (4.9) | 30 (52) |
+| Half the churn | 99.2 (98.3) | 0.91 (1.1) | 2.9 (4.3) | 30 (47) |
+| Double the churn | 92.5 (92.5) | 2.8 (3.2) | 58 (61) | 66 (66) |
+| Triple the churn | 76.7 (76.7) | 6.2 (8.7) | never | never |
+| No first visits | 100 (100) | 0.75 (0.91) | 1.8 (2.4) | 2.4 (2.5) |
+| 20% first visits | 92.3 (89.7) | 0.79 (1.2) | 3.4 (4.5) | never |
+| Incompressible content | 80.7 (80.0) | 5.8 (6.9) | never | never |
+| Screens of 1,000 kbit/s | 99.2 (97.5) | 1.4 (1.6) | 5.2 (6.2) | 32 (55) |
+
+The workday gives first. Refreshing every home standby takes 82% of downtown's uplink at the usual churn, so the link is full at about 1.2 times that, and 97% on time is lost before double.
+A morning has room for about one first visit in twenty. More of them are late themselves, and hardly delay the regulars.
+One run each at double and triple churn had waits of 0.5 to 1 s for a disk, while the machine's own syncs took 750 ms.
+
+With screens at full size, on a large machine, seed 1 met every goal: 99.17% on time, regulars' p50 0.54 s and p99 2.48 s, the slowest move 31 s, and a freeze p99 of 152 ms.
+Waiting users got 936 of their 1,000 kbit/s, with a round trip of 57 ms at p50 and 116 ms at p99. A run on seed 3's busy host had the same times, and **104** violations like that seed's.
+
+### What each part contributes
+
+The same, with one part taken away by a patch from `experiments/variants`, beside a control of the same build. A desktop that missed the morning makes no evening move.
+
+| | On time, % | Regulars p50, s | Regulars p99, s | Freeze p99, ms |
+|---|---|---|---|---|
+| All parts | 99.2 (98.3) | 0.93 (0.96) | 4.6 (6.3) | 153 (168) |
+| No encoding | 70.1 (70.1) | 4.4 (7.2) | never | 174 (175) |
+| No standbys | 12.3 (10.7) | never | never | 102 (117) |
+| Standbys, but no copying ahead | 53.3 (50.0) | 24 (26) | 79 (81) | 145 (166) |
+| No schedule | 99.2 (97.5) | 2.2 (2.6) | 13 (16) | 247 (273) |
+
+The cutover's part shows in freeze.toml. In one run of each, the freeze's p50 and p99 were 153 and 240 ms with it, and 201 and 298 ms with the last delta on the ordinary stream, where 24 of 240 moves paused twice or more.
+
+## The whole rush, on one machine
+
+rush-hour.toml is too short for a queue to build. whole-rush.toml has all 525 of a downtown site's commuters, on the same clock, and this model of it fits a large machine:
+
+```sh
+experiments/sweep/sweep.py whole whole.toml 0.5    # then run it: 48 minutes, and about 50 GB of memory
+```
+
+Every size and link is halved, which leaves the times as they are. Regulars boot with zeros, which a return would not send anyway, and write as usual from the night on.
+This is one run, of seed 1, with other scenarios beside its night.
+
+| | Morning | Evening | Both | Goal |
+|---|---|---|---|---|
+| On time | 95.2% | 100% | 97.6% | 97% |
+| Regulars on time | all 499 | all 499 | | |
+| Regulars: p50, p99, slowest | 1.6, 17, 26 s | 2.0, 17, 21 s | | |
+| First visits on time | 1 of 26 | | | |
+| Cancelled at the deadline of 300 s | 1 | 0 | | |
+| Freeze: p50, p99, longest | | | 77, 109, 127 ms | 500 ms |
+| Violations | 0 | 0 | **4** outside them | 0 |
+
+There is no slack. The first visits alone need more than the whole morning's link, and the workday's copying ahead fills 99% of it.
+The violations are waits for a disk of 508 to 649 ms: three while all 525 desktops wrote a day's churn at once, and one while another scenario filled the same disk. All 590,300 acknowledged writes were read back.
+
+## Separate machines
+
+These runs use [`lab drive`](../docs/scenarios.md#a-cluster-of-your-own), on clusters made with `init` and `join`, at an MTU of 1,500. Three home sites share one path to downtown: 100 Mbit/s each way, 40 ms, 2 ms of jitter and 0.2% loss.
+Each node is a virtual machine with 3 or 4 EPYC cores, 4 GiB a core, and ext4 on a loop device. The machines share their hosts, and their network is a tunnel that uses their own cores.
+The path's rate is divided among the machines that are sending, each with its own queue. Each figure is one run.
+**These builds lack today's handling of a [crowded link](link-scheduler.md#a-backlog-used-little-over-half-of-the-link):** its order, its lanes (but for one row) and its smaller sprints. Today's has not run a rush on separate machines.
+
+In no run was a write lost, a desktop run twice or a cutover's state different. The violations are all waits of over 500 ms.
+
+### The whole rush
+
+whole-rush.toml: 525 commuters, on 15 four-core nodes at each end. It took 58 minutes.
+
+| | Morning | Evening | Both | Goal |
+|---|---|---|---|---|
+| On time | 57% | 69% | **63%** | 97% |
+| Regulars, p50 | 20 s | 15 s | | |
+| First visits on time | 1 of 26 | | | |
+| Cancelled at the deadline of 300 s | 5 | 4 | 9 | |
+| The last move ended, in a rush of 225 s | 497 s | 523 s | | |
+| Freeze: p50, p99, longest | | | 82, 133, 173 ms | 500 ms |
+
+The morning had over 4.5 GB to send, where the link can carry 2.7 GB in 225 s. Regulars alone needed two thirds of that, and a queue of them used under two thirds of the link.
+The workday's copying ahead ran at 8.1 MB/s, and left about 3 GB to the evening.
+
+All 1,262,438 acknowledged writes were read back. There were **643** violations, and none in a rush. The unshaped set-up had one freeze of **574 ms** and 630 waits for a disk of up to 1.6 s,
+628 of them on one machine whose cores were full. Twelve more, of up to 724 ms, came while all the desktops wrote a day's churn at once.
+
+### One link's capacity
+
+capacity.toml: 130 commuters with none on a first visit, on 5 four-core nodes downtown and 9 three-core ones at home. The days at 650 and 780 are a second run, with those lengths put in the file.
+
+| True moves an hour | Rush | On time, both rushes | The last move ended: morning, evening | Longest freeze |
+|---|---|---|---|---|
+| 520 | 28 s | 99.6% | 52, 50 s | 274 ms |
+| 650 | 22.5 s | 98.1% | 50, 51 s | 249 ms |
+| 780 | 18.8 s | 93.1% | 50, 50 s | 209 ms |
+| 1,040 | 14 s | 83.8% | 52, 57 s | **577 ms** |
+| 2,080 | 7 s | 66.5% | 60, 58 s | 412 ms |
+| All at once | | 57.7% | 65, 59 s | 397 ms |
+| All at once, on 200 Mbit/s | | 92.3% | 35, 31 s | 274 ms |
+| 520, with lanes: one morning | 28 s | 100% | 45 s | 252 ms |
+
+So 95% are on time up to **650** an hour, against a goal of 520. That is a burst of 130, which may finish 15 true minutes after its last request.
+The link clears them in about 50 s however they come, so the rate that it can keep up is only about **290** an hour, or 320 with lanes.
+
+The days at 520 to 780 had no violation. The faster ones had **7**: that freeze, and six waits of up to 590 ms, for a disk or by a user. At 200 Mbit/s there were **19** such waits, of up to 1.2 s for a disk and 3 s for a user.
+The first run's set-up had two more.
+
+### Faults at peak load
+
+peak-faults.toml: 130 commuters in eleven rushes, on 12 three-core nodes at each end, with `failover_after = "3s"`. In eleven minutes there were:
+
+- six power cuts that discard unsynced writes: four of a node, one of a home site and one of all downtown;
+- two machines destroyed, expelled, and replaced with `join`;
+- six partitions of 5 to 20 s: four of a site, one of them one-way, and two of a node;
+- clocks stepped on six machines, by up to an hour either way, and later back. The checker was not told of these.
+
+| | Measured | Goal |
+|---|---|---|
+| Moves that arrived | all 1,430, and 91% on time | 98% |
+| Acknowledged writes read back | all 342,807 | all |
+| Longest freeze | 273 ms | 500 ms |
+| Longest outage after an owner's fault, of 103 | 6.5 s | |
+| Violations | **18** | 0 |
+
+All 18 are waits for a disk of at most 600 ms: 17 while the set-up booted the desktops, and one while a site rebooted its own after a power cut.
+A desktop that has rebooted must send all its memory again, so the rush after downtown's power cut took minutes.
+
+## Other scenarios
+
+| Scenario | Machine | Figure | Seed 1, or seeds 1, 2, 3 | Goal |
+|---|---|---|---|---|
+| first-move.toml | large, runs overlapping | slowest move | 12.8, 13.3, 12.9 s | 90 s |
+| thirty.toml | large, runs overlapping | median move | 147 s | 170 s |
+| | | last move | 352 s | 395 s |
+| | | runaway refused after | 5.3 s | 10 s |
+| freeze.toml | large, runs overlapping | arrived | all 240 | all |
+| | | freeze, p50 | 142, 147, 147 ms | 170 ms |
+| | | freeze, p99 | 192, 198, 192 ms | 250 ms |
+| real-desktop.toml | large, runs overlapping | first visit | 13.1, 13.4, 13.8 s | 14 s |
+| | | sent | 137, 139, 139 MB | 150 MB |
+| | | slowest return | 1.09, 1.40, 1.35 s | 1.5 s |
+| true-size.toml | large, runs overlapping | first visit | 328 s | 360 s |
+| | | stale return | 39.5 s | 45 s |
+| | | fresh return | 1.11 s | 3 s |
+| | | longest freeze | 148 ms | 250 ms |
+| northlake.toml, where small desktops share a process on each node | large | arrived | all 3,000 | 99.9% |
+| | | move, p50 | 0.45 s | 1 s |
+| | | move, p99 | 1.16 s | 8 s |
+| | | freeze, p99 | 99 ms | 250 ms |
+| | | busiest idle link | 0.21% | 1% |
+| | | longest outage after a node's death | 5.1 s | 7 s |
+
+freeze.toml needs spare cores: at a load average of 90, these seeds had a p50 of up to **187** ms, a p99 of up to **294**, and moves of up to **15** s. thirty.toml needs 30 GB of free disk, or its runaway is refused for lack of room instead.
+
+true-size.toml takes 8 minutes. What a return sends does not grow with unchanged memory or disk, but **the freeze does**, slightly: the kernel's search for written pages takes 4 to 9 ms for 8 GiB.
+northlake.toml takes 6 minutes, and keeps about 20 cores busy. Each of its 12,000 desktops has its own lease, memory and disk.
+
+| faults.toml, large machine, runs overlapping | Seed 1, at 53778b1 | Seeds 1 to 5, at b8f5513 | Goal |
+|---|---|---|---|
+| Violations, in 34 faults a run | **23** | 0 | 0 |
+| Arrived | 100% | 100% | 98% |
+| Longest freeze | 253 ms | 275 to 372 ms | 500 ms |
+| Longest outage after an owner's fault | 5.7 s | 5.6 to 6.1 s | 7 s |
+
+All 23 are waits for a disk of up to 1.1 s, at one instant, four seconds after two other runs began their set-ups on the same disk. Its own longest sync was 290 ms. No write was lost.
+
+The soak, which [the audit](../tools/audit/README.md) has since replaced, ran for an hour at commit 53778b1, on eight cores of a large machine: 4,488 moves, 331 faults with 18 power cuts, 602,177 requests and 152,201 disk writes, with no violation.
+The freeze's p99 was 170 ms, and one cutover was in doubt for 1.7 s. The daemons' memory, descriptors and disk use were level from the first ten minutes.
+
+## A machine with too much to do
+
+Each run had a small machine to itself. These scenarios use nearly all of its cores, and its speed varies with its host's other guests, so **the results vary more by machine than by seed**.
+
+| Scenario | Commit | Result | Goal |
+|---|---|---|---|
+| stampede.toml | 700dd54, three runs | **1, 8 and 23** violations. Two had all 1,500 arrived within 116 s, and in the third **142 were late** | 0, and 180 s |
+| | Shortly before bd251db, seed 3 | All goals met: 0 violations, and all arrived within 109 s | |
+| | Shortly before 403f9b7, seeds 1, 2 | All goals met, within 107 and 104 s | |
+| faults.toml | Shortly before 700dd54, seeds 1, 2, 3 | All goals met, with 0 violations | |
+| rush-hour.toml at half its sizes and rates | 700dd54, seeds 1, 2, 3 | 0 violations | 0 |
+| | | Regulars' p50 of **2.9, 12.5 and 2.2 s** | 1 s |
+| Its morning alone, on two slow machines | Before 5f07995, with loads unpaced | 0 and **13** violations, and **90% and 57%** on time | 0, and 98% |
+| experiments/crowd/screens.toml, on two cores | 4f8c45f, two runs | All 18 arrived within 19 s, with no reboot, but users waited too long **7 and 12** times | 0 |
+
+The stampede's violations are nearly all waits for a disk of 0.5 to 0.8 s. In the half-size rush, the cores are what holds the moves back.
