@@ -97,7 +97,7 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 A slow call is repeated at a second node, and an order whose operator is waiting wins whatever the clocks say. So I take it that the first copy came late and won, although no log line shows it.
 The ledger now ignores a copy of an order that it has obeyed (762307e). An order for a site that was never answered can still arrive late, since only desktops' orders carry a revision.
 
-Seed 2's four are not explained. A watch of the virtual machine's move was never answered, after its site was cut off. A move's record changed after it had arrived. A user waited 566 ms.
+Seed 2's four are not fixed. The virtual machine's move took 61 s, through a run of faults, and outlasted its watch. A move that had been shown as arrived was once shown in its cutover again. A user waited 566 ms.
 And a desktop stopped moving across a delayed `desktop stop`, which may only be a move that ended meanwhile.
 
 A second reader found that some of today's changes made the checks weaker. None can hide two owners, a lost write or a pause of over 500 ms.
