@@ -91,7 +91,11 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 |---|---|---|---|---|
 | 156f566 | 1 | 1,670 | 72 | 24. Those that were read all follow from a pause that came back |
 | 156f566 | 2 | 1,737 | 102 | 4 |
+| e58fb9a | 1 | 2,559 | 104 | 1: a user waited 3.3 s as a node was wiped, where 1 s is allowed |
 | e58fb9a | 2 | 2,368 | 113 | 1: a user waited 543 ms more than usual, with no fault on the path |
+| 762307e | 1 | 2,309 | 114 | 0 |
+| 762307e | 2 | 2,371 | 113 | 0 |
+| 762307e | 3 | 2,278 | 115 | 1: a stopped desktop stayed stopped after a delayed start, but was then shown as moving. A drain may explain that; I have not checked |
 
 **A pause came back after its resume.** A node was cut off in the instant that `moves pause` was given. The order took effect through another node, and so did the resume. Once the first node was back, moves were paused again, and stayed so.
 A slow call is repeated at a second node, and an order whose operator is waiting wins whatever the clocks say. So I take it that the first copy came late and won, although no log line shows it.
