@@ -70,3 +70,10 @@ Several nodes logged that their own daemon had been starved. I did not trace eit
 
 Small desktops can share a process on each node. A pair of sockets stands in for each one's pidfd, so the daemon's side hardly changed. A fifth of northlake.toml, 2,446 desktops on 27 nodes, took three cores and 5.5 GB:
 all 692 moves arrived, p99 was 1.1 s, and the longest outage after a node's death 5.8 s.
+
+## The whole rush with due times
+
+At 322947d, on 18 machines downtown and 15 at home, the morning had 96.0% on time: every regular, and 5 of 26 first visits, where the simulator gives about 6.
+The evening had 72.1%. The home nodes' `standby_quota` was left at half of a 22 GB disk, and 14 of the 15 passed standbys on or gave them up, with at least 6.8 GB still free.
+A few of the late desktops were matched to those evictions, and not all. The second copy of each standby's memory takes about 16% more disk than 5ede9da needed, which may have contributed.
+A default that evicts a standby which is certain to be used, while a third of the disk is free, is a poor one. It is not changed yet.
