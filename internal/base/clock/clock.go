@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,9 @@ type Time int64
 // Now returns the current instant.
 func Now() Time {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
-		panic(err) // only for a clock that the kernel lacks, and this one dates from Linux 2.6
+	// The call never blocks. One that the Go runtime hears of wakes its monitor thread, which costs far more than the call.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 {
+		panic(errno) // only for a clock that the kernel lacks, and this one dates from Linux 2.6
 	}
 	return Time(ts.Nano())
 }
