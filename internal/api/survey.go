@@ -54,7 +54,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			alarm("%s %s", node, ailments[n.Health])
 		}
 		if n.Ailment.Cause != "" && n.Health <= ledger.Down {
-			alarm("%s %s: %s; %s", node, ledger.Causes[n.Ailment.Cause], n.Ailment.Reading, remedy(state, node))
+			alarm("%s %s; %s", node, n.Ailment.Describe(), remedy(state, node))
 		}
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))

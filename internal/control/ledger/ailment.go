@@ -38,6 +38,9 @@ type Ailment struct {
 	Lasting bool `cbor:",omitempty"`
 }
 
+// Describe returns what follows the node's name in an alarm or a refusal.
+func (a Ailment) Describe() string { return Causes[a.Cause] + ": " + a.Reading }
+
 // OfDisk reports whether the node's port and processor are sound, so that it can hand over what it has.
 func (a Ailment) OfDisk() bool { return a.Cause == SlowDisk || a.Cause == FullDisk }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
@@ -99,6 +100,36 @@ func TestOneSlowDiskIsNamedAndStallsNobody(t *testing.T) {
 	}
 	w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.on(desk).run("status").stdout, "slow disk") })
 	require.Empty(t, d.judge().Outages)
+}
+
+func TestAMoveThatNamesANodeWithASlowDiskIsRefusedWithoutAPause(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d := w.boot("alice", light())
+	for _, node := range []cluster.Node{w.Nodes(south)[0], d.others(d.host())[0]} {
+		mend := w.slowNode(node, 300*time.Millisecond)
+		reason := string(node) + " has a slow disk"
+		w.alarm(node.Site(), reason)
+		require.Contains(t, w.fails(refused, "move", "alice", string(node), "--dry-run"), reason)
+		m := d.ends(request(d, node), apiv1.MoveState_MOVE_STATE_REFUSED)
+		require.Contains(t, m.GetReason(), reason)
+		require.Zero(t, m.GetAttempts())
+		mend()
+		w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.on(desk).run("status").stdout, "slow disk") })
+	}
+	move(d, w.Nodes(south)[0])
+	require.Empty(t, d.judge().Outages)
+}
+
+func TestAMoveEndsSoonAfterTheDiskOfItsNamedNodeTurnsSlow(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d, node := w.boot("alice", light()), w.Nodes(south)[0]
+	trap := d.trap("received Prepared", nil, func(step) { w.slowNode(node, 300*time.Millisecond) })
+	id := request(d, node)
+	w.sprung(trap)
+	m := d.ends(id, apiv1.MoveState_MOVE_STATE_REFUSED)
+	require.Contains(t, m.GetReason(), string(node)+" has a slow disk")
+	require.LessOrEqual(t, m.GetAttempts(), uint32(5))
+	t.Log("pauses:", m.GetAttempts())
 }
 
 func TestWritesAheadOfASlowDiskOutliveTheDaemon(t *testing.T) {

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -274,9 +275,9 @@ func (in *intake) close() {
 
 // watch returns once the session is no longer allowed. It runs beside the session, which may be waiting for a slow disk.
 func (in *intake) watch(ctx context.Context) (err error) {
-	for err == nil {
+	for since := in.Site.Record(in.name).Highest; err == nil; {
 		if err = clock.Sleep(ctx, ordersEvery); err == nil {
-			err = in.allowed(true)
+			err = cmp.Or(in.wellEnough(since), in.allowed(true))
 		}
 	}
 	return err

@@ -2,16 +2,17 @@ package receive
 
 import (
 	"errors"
+	"math"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
 
-// runnable refuses a desktop whose process would not start here.
+// runnable refuses a desktop whose process would not start here, or that this node is too slow to take.
 func (in *intake) runnable() error {
-	if in.hello.Stopped {
-		return nil
+	if err := in.wellEnough(math.MaxInt64); err != nil || in.hello.Stopped {
+		return err
 	}
 	if err := in.Machines.Check(in.name, in.hello.Spec); err != nil {
 		return in.cannotRun(err)
