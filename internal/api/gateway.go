@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
@@ -32,8 +33,10 @@ func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest)
 }
 
 // Admit is gateway.Config.Admit: it lets in whoever may call ListGateways.
-func Admit(ctx context.Context, handle *site.Handle, identity *pki.Identity, token, desktop string) (pki.TokenID, error) {
+func Admit(ctx context.Context, handle *site.Handle, identity *pki.Identity, token, desktop string) (pki.TokenID, cluster.Node, error) {
 	c, err := identify(identity.Trust(), token)
+	var found site.Located
+	c.found = &found
 	switch needed := rights[apiv1.DriftdeskServiceListGatewaysProcedure].role; {
 	case err != nil:
 	case c.isUser():
@@ -45,5 +48,5 @@ func Admit(ctx context.Context, handle *site.Handle, identity *pki.Identity, tok
 	case !c.Role.Allows(needed):
 		err = fmt.Errorf("connecting needs the role %s, and %s has the role %s", needed, c.Name, c.Role)
 	}
-	return c.id, err
+	return c.id, found.Node, err
 }

@@ -16,12 +16,12 @@ import (
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	return gateway.New(gateway.Config{
 		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Log: n.log,
-		Admit: func(ctx context.Context, token, desktop string) (pki.TokenID, error) {
-			id, err := api.Admit(ctx, n.site.At(loop.Low), n.identity, token, desktop)
+		Admit: func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error) {
+			id, host, err := api.Admit(ctx, n.site.At(loop.Low), n.identity, token, desktop)
 			if err == nil && id.IsOperator() {
 				err = n.checkToken(desktop, id)
 			}
-			return id, err
+			return id, host, err
 		},
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
 			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Find(desktop, done) })

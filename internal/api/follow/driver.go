@@ -45,6 +45,7 @@ func (h *driver) run(ctx context.Context) {
 	defer cancel()
 	h.notify(Event{Kind: Located, Site: h.place.Site})
 	h.notify(Event{Kind: Entered, Site: h.gateway.Gateway().Site()})
+	rerouted := h.tellRoute()
 	for ticks := time.Tick(h.cfg.Interval); ; {
 		place, changed := h.gateway.Place()
 		h.locate(place)
@@ -54,12 +55,21 @@ func (h *driver) run(ctx context.Context) {
 		case report := <-h.reports:
 			report()
 		case <-changed:
+		case <-rerouted:
+			rerouted = h.tellRoute()
 		case <-h.Done():
 			return
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// tellRoute returns a channel that is closed when there is another to tell.
+func (h *driver) tellRoute() <-chan struct{} {
+	route, changed := h.gateway.Route()
+	h.notify(Event{Kind: Routed, Gateway: route.Gateway, Err: route.Failure})
+	return changed
 }
 
 func (h *driver) locate(place gateway.Place) {

@@ -26,12 +26,14 @@ const (
 	Rebooted                  // the desktop has lost its memory, and with it every connection
 	Dropped                   // a connection that Serve took has failed with Err
 	Started                   // the desktop had powered off, and has been started unless Err is set
+	Routed                    // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
 )
 
 // An Event is something that a user might be shown.
 type Event struct {
 	Kind      Kind
 	Site      cluster.Site
+	Gateway   cluster.Node
 	RoundTrip time.Duration
 	Move      *apiv1.Move
 	Err       error
@@ -46,6 +48,11 @@ func (e Event) String() string {
 		return fmt.Sprintf("the desktop is at %s", e.Site)
 	case Entered:
 		return fmt.Sprintf("connected through %s", e.Site)
+	case Routed:
+		if e.Err != nil {
+			return fmt.Sprintf("the gateway is %s, in place of %s", e.Gateway, e.Err)
+		}
+		return fmt.Sprintf("the gateway is %s", e.Gateway)
 	case Measured:
 		return fmt.Sprintf("the desktop is %s", away)
 	case Hinted:

@@ -17,14 +17,17 @@ const (
 	// channelTimeout is the silence after which a channel is forgotten. A live client speaks every second.
 	channelTimeout = 15 * time.Second
 
-	// A desktop that has answered none of lookAfterPackets for lookAfter is looked for, and its client told that the
-	// gateway is not at fault. That is only for crashes and the like: a desktop that has moved says so itself.
+	// A desktop that has answered none of lookAfterPackets for lookAfter is looked for.
+	// That is only for crashes and the like: a desktop that has moved says so itself.
 	lookAfter        = 150 * time.Millisecond
 	lookAfterPackets = 3
 
+	// A client that sends data, and has been told nothing for this long, is told that its gateway is there.
+	reassureAfter = 150 * time.Millisecond
+
 	// Each search that finds no other host doubles the wait for the next, up to this. A desktop may be silent because its
 	// site is overloaded, and then all its neighbours are too.
-	lookAtLeastEvery = time.Second
+	lookAtLeastEvery = 750 * time.Millisecond
 )
 
 type stage uint8
@@ -50,10 +53,11 @@ type clientChannel struct {
 
 	host       cluster.Node  // where packets go; empty if unknown
 	epoch      cluster.Epoch // the highest that the desktop has been heard in
-	unanswered int           // packets since then
-	asking     time.Time     // when the first of those came, or the client was last told to wait
+	unanswered int           // packets with data since then
+	asking     time.Time     // when the first of those came
+	told       time.Time     // when the client last heard from the desktop, or was reassured
 	looking    bool
-	looked     time.Time     // when the last search ended
+	looked     time.Time     // when the last search began
 	lookWait   time.Duration // from then until the next may begin
 }
 
@@ -77,26 +81,32 @@ func (g *Gateway) Clients() (n int) {
 
 // passIn sends a client's packet toward its desktop.
 func (g *Gateway) passIn(ctx context.Context, l *clientChannel, packet []byte) {
+	asks := !session.OnlyAcknowledges(packet)
 	g.mu.Lock()
-	if l.unanswered++; l.unanswered == 1 {
-		l.asking = l.heard
+	host, reassure := l.host, asks && l.heard.Sub(l.told) >= reassureAfter
+	if reassure {
+		l.told = l.heard
 	}
-	host, late := l.host, l.unanswered >= lookAfterPackets && l.heard.Sub(l.asking) >= lookAfter
-	if late {
-		l.asking = l.heard
-	}
-	if late && !l.looking && l.heard.Sub(l.looked) >= l.lookWait {
-		l.looking = true
+	if asks && l.countUnanswered() {
+		l.looking, l.looked = true, l.heard
 		kept := bytes.Clone(packet)
 		g.tasks.Go(func() { g.look(ctx, l, kept) })
 	}
 	g.mu.Unlock()
+	if reassure {
+		g.tell(l, access.Message{Verb: access.Pending})
+	}
 	if host != "" {
 		g.forward(l, host, packet)
 	}
-	if late {
-		g.tell(l, access.Message{Verb: access.Pending})
+}
+
+// countUnanswered counts a packet that has just come, and reports whether it is time to look for the desktop.
+func (l *clientChannel) countUnanswered() bool {
+	if l.unanswered++; l.unanswered == 1 {
+		l.asking = l.heard
 	}
+	return l.unanswered >= lookAfterPackets && l.heard.Sub(l.asking) >= lookAfter && !l.looking && l.heard.Sub(l.looked) >= l.lookWait
 }
 
 func (g *Gateway) forward(l *clientChannel, host cluster.Node, packet []byte) {
@@ -106,12 +116,12 @@ func (g *Gateway) forward(l *clientChannel, host cluster.Node, packet []byte) {
 }
 
 // look asks the directory where a silent desktop is. A word from the desktop itself meanwhile is worth more.
-// A new host is sent the packet at once, since the client's next may be a second away.
+// A new host is sent the packet at once, since the client's next may be a while away.
 func (g *Gateway) look(ctx context.Context, l *clientChannel, packet []byte) {
 	host, err := g.cfg.Find(ctx, l.desktop)
 	g.mu.Lock()
 	moved := err == nil && l.unanswered >= lookAfterPackets && host != l.host
-	if l.looking, l.looked = false, time.Now(); moved {
+	if l.looking = false; moved {
 		l.host, l.lookWait = host, 0
 	} else {
 		l.lookWait = min(max(2*l.lookWait, lookAfter/2), lookAtLeastEvery)
@@ -128,7 +138,7 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	l := g.channels[m.channel]
 	current := l != nil && l.stage == open && l.desktop == m.desktop && m.epoch >= l.epoch
 	if current {
-		l.host, l.epoch, l.unanswered, l.lookWait = from, m.epoch, 0, 0
+		l.host, l.epoch, l.unanswered, l.lookWait, l.told = from, m.epoch, 0, 0, time.Now()
 	}
 	g.mu.Unlock()
 	if current {

@@ -30,6 +30,10 @@ func (l listing) ListGateways(context.Context, *apiv1.ListGatewaysRequest) (*api
 }
 
 func (r *rig) open(token string) (*client.Client, error) {
+	return r.openWith(client.Config{Token: token})
+}
+
+func (r *rig) openWith(cfg client.Config) (*client.Client, error) {
 	mute, err := Listen("127.0.0.1:0")
 	require.NoError(r, err)
 	r.Cleanup(func() { mute.Close() })
@@ -40,7 +44,8 @@ func (r *rig) open(token string) (*client.Client, error) {
 			&apiv1.Gateway{Node: string(node), Address: g.cfg.Socket.LocalAddr().String(), Key: key[:]},
 			&apiv1.Gateway{Node: string(node.Site()) + "/mute", Address: mute.LocalAddr().String(), Key: key[:]})
 	}
-	c, err := client.Open(r.Context(), client.Config{Desktop: "alice", API: api, Token: token})
+	cfg.Desktop, cfg.API = "alice", api
+	c, err := client.Open(r.Context(), cfg)
 	if err == nil {
 		r.Cleanup(func() { c.Close() })
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
@@ -125,9 +124,8 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 
 // enter checks a client's token, and finds its desktop. One that cannot be found now is looked for again.
 func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
-	id, err := g.cfg.Admit(ctx, token, l.desktop)
-	var host cluster.Node
-	if err == nil {
+	id, host, err := g.cfg.Admit(ctx, token, l.desktop)
+	if err == nil && host == "" {
 		host, _ = g.cfg.Find(ctx, l.desktop)
 	}
 	g.mu.Lock()

@@ -51,7 +51,8 @@ type Config struct {
 	Uplink func(desktop string, to cluster.Node, size int) (admitted bool, advice int64)
 
 	// Admit says why a token does not open a desktop, in words for its bearer, if it does not.
-	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, error)
+	// It also returns what Find would, if it has learned that on the way.
+	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error)
 
 	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others,
 	// and returns ErrUnsure if the node may have missed a revocation.

@@ -35,13 +35,14 @@ const (
 // A rig is three nodes, whose directory says that the desktop "alice" is at the source. The token "good" opens it.
 type rig struct {
 	*testing.T
-	nodes   map[cluster.Node]*Gateway
-	found   atomic.Value // a cluster.Node
-	revoked sync.Map     // the nodes that know the token to be revoked
-	cutOff  sync.Map     // the nodes whose messages to others are lost
-	crossed atomic.Int64 // bytes between sites
-	advice  atomic.Int64
-	workers sync.WaitGroup
+	nodes    map[cluster.Node]*Gateway
+	found    atomic.Value // a cluster.Node
+	revoked  sync.Map     // the nodes that know the token to be revoked
+	cutOff   sync.Map     // the nodes whose messages to others are lost
+	crossed  atomic.Int64 // bytes between sites
+	advice   atomic.Int64
+	searches atomic.Int64
+	workers  sync.WaitGroup
 }
 
 func newRig(t *testing.T, more ...cluster.Node) *rig {
@@ -65,12 +66,15 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 			Uplink: func(_ string, _ cluster.Node, size int) (bool, int64) {
 				return r.crossed.Add(int64(size)) > 0, r.advice.Load()
 			},
-			Find: func(context.Context, string) (cluster.Node, error) { return r.found.Load().(cluster.Node), nil },
-			Admit: func(_ context.Context, token, desktop string) (id pki.TokenID, err error) {
+			Find: func(context.Context, string) (cluster.Node, error) {
+				r.searches.Add(1)
+				return r.found.Load().(cluster.Node), nil
+			},
+			Admit: func(_ context.Context, token, desktop string) (id pki.TokenID, host cluster.Node, err error) {
 				if token != "good" || desktop != "alice" {
 					err = errors.New("not yours")
 				}
-				return id, err
+				return id, host, err
 			},
 			Check: func(string, pki.TokenID) error {
 				if _, known := r.revoked.Load(node); known {

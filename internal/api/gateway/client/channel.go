@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,24 +14,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 const (
-	// A gateway has failed when it has answered none of silentPackets for silentFor and two round trips.
-	// One that is waiting for the desktop says so sooner.
-	silentFor     = 400 * time.Millisecond
-	silentPackets = 4
-
-	// One that replaces a gateway which fell silent within settleIn is given twice as long, until it has lasted that long itself.
-	// When all are slow, their site is short of cores, and handshakes would only add to that.
-	settleIn      = 5 * time.Second
-	longestSilent = 3200 * time.Millisecond
-
-	// A gateway that only says so may itself be cut off, and is replaced after this long.
-	// The wait doubles for each that does no better, since then the desktop is most likely down.
-	leastPatience = time.Second
-	mostPatience  = 16 * time.Second
-
 	// A step of the handshake is repeated after askEvery, and then less often, until it has had no answer for giveUpAfter.
 	askEvery    = 50 * time.Millisecond
 	giveUpAfter = 2 * time.Second
@@ -38,58 +25,27 @@ const (
 	socketBuffer = 4 << 20
 )
 
-var errSilent = errors.New("it does not answer")
-
 // A gatewayChannel is a socket to one gateway, which has accepted the token.
 type gatewayChannel struct {
 	*access.Channel
-	socket    net.Conn
-	node      cluster.Node
-	roundTrip time.Duration
+	socket net.Conn
+	node   cluster.Node
 
-	// Client.mu guards the rest.
-	broken     bool         // the gateway or the socket has said so
-	passedOver cluster.Node // a host that has been tried in its place
-	unanswered int          // packets since the gateway was last heard
-	asking     clock.Time   // when the first of those was sent
-	pending    clock.Time   // since when the gateway has only said that it waits for the desktop, or zero
-	patience   time.Duration
-	made       clock.Time
-	silence    time.Duration // in place of silentFor, while the channel is new
-	next       time.Duration // that of the channel which is being made to replace it
+	liveness // guarded by Client.mu
 }
 
+// carry sends a packet to the desktop. A bare acknowledgement gets no answer, so none is awaited.
 func (l *gatewayChannel) carry(now clock.Time, packet []byte) {
-	if l.unanswered++; l.unanswered == 1 {
-		l.asking = now
+	if !session.OnlyAcknowledges(packet) {
+		l.ask(now)
 	}
-	if _, err := l.socket.Write(l.Seal(access.Message{Verb: access.Carry, Body: packet})); err != nil && !errors.Is(err, syscall.ENOBUFS) {
-		l.broken = true
-	}
+	l.send(access.Message{Verb: access.Carry, Body: packet})
 }
 
-func (l *gatewayChannel) failed(now clock.Time) bool {
-	return l.broken || l.silent(now) || l.stranded(now)
-}
-
-func (l *gatewayChannel) silent(now clock.Time) bool {
-	limit := silentFor
-	if l.asking.Sub(l.made) < settleIn {
-		limit = max(limit, l.silence)
+func (l *gatewayChannel) send(m access.Message) {
+	if _, err := l.socket.Write(l.Seal(m)); err != nil && !errors.Is(err, syscall.ENOBUFS) {
+		l.broken = err
 	}
-	return l.unanswered >= silentPackets && now.Sub(l.asking) > limit+2*l.roundTrip
-}
-
-// nextSilence returns the silence that is allowed to a channel which replaces this one for having failed now.
-func (l *gatewayChannel) nextSilence(now clock.Time) time.Duration {
-	if !l.silent(now) || l.asking.Sub(l.made) >= settleIn {
-		return silentFor
-	}
-	return min(2*max(l.silence, silentFor), longestSilent)
-}
-
-func (l *gatewayChannel) stranded(now clock.Time) bool {
-	return l.pending != 0 && now.Sub(l.pending) > l.patience
 }
 
 // listen passes on what comes by a channel, until its socket is closed.
@@ -99,7 +55,7 @@ func (c *Client) listen(l *gatewayChannel) {
 		n, err := l.socket.Read(buffer)
 		switch kind, id := access.Peek(buffer[:n]); {
 		case err != nil || kind == access.Stranger && id == l.ID:
-			c.do(func() { l.broken = true })
+			c.do(func() { l.broken = cmp.Or(err, errForgotten) })
 			// The network's complaints may pass. Any other error is the socket's end.
 			if _, passing := errors.AsType[syscall.Errno](err); err != nil && !passing {
 				return
@@ -132,7 +88,7 @@ func (c *Client) dial(ctx context.Context, g *apiv1.Gateway, use func(net.Conn) 
 
 // connect makes a channel with one gateway. It calls answered when that has shown that it is alive.
 func (c *Client) connect(ctx context.Context, g *apiv1.Gateway, answered func()) (*gatewayChannel, error) {
-	l := &gatewayChannel{node: cluster.Node(g.GetNode()), patience: leastPatience}
+	l := &gatewayChannel{node: cluster.Node(g.GetNode())}
 	return l, c.dial(ctx, g, func(socket net.Conn) error {
 		l.socket = socket
 		if udp, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
@@ -157,7 +113,7 @@ func (l *gatewayChannel) shake(key []byte) error {
 		return err
 	}
 	began := time.Now()
-	defer func() { l.roundTrip = time.Since(began) }()
+	defer func() { l.liveness = newLiveness(time.Since(began)) }()
 	return ask(l.socket, func() []byte { return greeting.Hello }, func(answer []byte) (done bool, err error) {
 		if kind, _ := access.Peek(answer); kind == access.Welcome {
 			l.Channel, err = greeting.Finish(answer)
@@ -196,7 +152,7 @@ func ask(socket net.Conn, question func() []byte, hear func(answer []byte) (done
 	for began := time.Now(); time.Since(began) < giveUpAfter; {
 		_, err := socket.Write(question())
 		if err == nil {
-			err = socket.SetReadDeadline(time.Now().Add(askEvery + time.Since(began)/2))
+			err = socket.SetReadDeadline(time.Now().Add(askEvery + time.Since(began)/4))
 		}
 		for done := false; err == nil; {
 			var n int

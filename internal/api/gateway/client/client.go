@@ -6,7 +6,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +61,12 @@ type Place struct {
 	Reboots int // that this Client has seen
 }
 
+// A Route is how a Client reaches its desktop.
+type Route struct {
+	Gateway cluster.Node
+	Failure error // of the gateway before, which it names; nil if that was left for a better one
+}
+
 // A Client carries any number of connections to one desktop. It is safe for concurrent use.
 type Client struct {
 	cfg      Config
@@ -77,10 +82,13 @@ type Client struct {
 	channel  *gatewayChannel
 	wakeAt   clock.Time // of the timer
 	deferred int        // calls of do since the last that sent
-	mending  bool       // a channel is being made to replace this one
+	mending  *attempt   // to replace the channel, or nil
 	host     cluster.Node
+	tryHost  clock.Time // when the host's own gateway may next be tried
 	place    Place
 	moved    chan struct{}
+	route    Route
+	rerouted chan struct{}
 	flushed  chan struct{} // made by Close
 }
 
@@ -98,7 +106,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		cfg: cfg, gateways: map[cluster.Site][]*apiv1.Gateway{}, timer: time.NewTimer(0),
-		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}),
+		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}), rerouted: make(chan struct{}),
 	}
 	for _, g := range listed.GetGateways() {
 		site := cluster.Node(g.GetNode()).Site()
@@ -146,7 +154,7 @@ func (c *Client) do(f func()) {
 	now := clock.Now()
 	c.session.Step(now, func(packet []byte) { c.channel.carry(now, packet) })
 	c.review(now)
-	if deadline := c.session.Deadline(); c.wakeAt == 0 || deadline < c.wakeAt {
+	if deadline := min(c.session.Deadline(), c.channel.deadline(now)); c.wakeAt == 0 || deadline < c.wakeAt {
 		c.wakeAt = deadline
 		c.timer.Reset(deadline.Sub(now))
 	}
@@ -165,18 +173,16 @@ func notify(signal chan<- struct{}) {
 
 // hear acts on a message that came by l, with the lock held.
 func (c *Client) hear(l *gatewayChannel, m access.Message) {
-	l.unanswered = 0
+	l.heardGateway()
 	if err := m.Err(); err != nil {
 		c.stop(fmt.Errorf("%w: %w", ErrRevoked, err))
-	} else if m.Verb == access.Pending {
-		l.pending = cmp.Or(l.pending, clock.Now())
 	} else if m.Verb == access.Carry {
 		if m.Name != "" { // the host's; the gateway's own advice has none
-			l.pending, l.patience = 0, leastPatience
+			l.heardDesktop()
 		}
 		if c.session.Receive(clock.Now(), m.Body); c.session.Epoch() > c.place.Epoch {
 			close(c.moved)
-			c.host = cluster.Node(m.Name)
+			c.host, c.tryHost = cluster.Node(m.Name), 0
 			c.place, c.moved = Place{c.host.Site(), c.session.Epoch(), c.session.Reboots()}, make(chan struct{})
 		}
 	}
@@ -196,6 +202,13 @@ func (c *Client) Gateway() cluster.Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.channel.node
+}
+
+// Route returns the present one, and a channel that is closed when that changes.
+func (c *Client) Route() (Route, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.route, c.rerouted
 }
 
 // Place returns where the desktop was last heard from, which is zero at first, and a channel that is closed when that changes.

@@ -22,6 +22,9 @@ const (
 
 	// mendEvery spaces the attempts to replace a channel.
 	mendEvery = 100 * time.Millisecond
+
+	// tryHostEvery spaces the attempts to change to the gateway of the desktop's own node.
+	tryHostEvery = 5 * time.Second
 )
 
 // Sites returns every site, sorted.
@@ -71,7 +74,7 @@ func (c *Client) Use(ctx context.Context, site cluster.Site) error {
 	if err != nil {
 		return err
 	}
-	return c.reconnect(ctx, gateways, nil)
+	return c.reconnect(ctx, gateways, nil, nil)
 }
 
 // lineUp returns a site's gateways in random order, but for any that is named to go first or last.
@@ -87,31 +90,55 @@ func (c *Client) lineUp(site cluster.Site, first, last cluster.Node) ([]*apiv1.G
 	return gateways, nil
 }
 
-// review starts replacing a channel that has failed, or that the host's own could better. The lock is held.
-// The channel goes on being used meanwhile.
+// An attempt to replace a channel is cancelled when its reason has gone, or when it would hold up a more urgent one.
+type attempt struct {
+	cancel     context.CancelFunc
+	forFailure bool // and not just to reach the host's own gateway
+}
+
+// review pings a gateway that is late, and starts replacing one that has failed or that the host's own could better.
+// The lock is held. The channel goes on being used meanwhile, and is kept if it recovers first. So when all
+// the gateways of a site are slow, they are not also made to log their clients in again.
 func (c *Client) review(now clock.Time) {
-	old, failed := c.channel, c.channel.failed(now)
-	if c.mending || !failed && (c.host.Site() != old.node.Site() || c.host == old.node || c.host == old.passedOver) {
+	old := c.channel
+	if old.ping(now) {
+		old.send(access.Message{Verb: access.Login})
+	}
+	failure := old.failure(now)
+	if c.mending != nil {
+		if c.mending.forFailure != (failure != nil) {
+			c.mending.cancel()
+		}
+		return
+	}
+	if failure == nil && (c.host.Site() != old.node.Site() || c.host == old.node || now < c.tryHost) {
 		return
 	}
 	gateways, _ := c.lineUp(old.node.Site(), c.host, old.node) // the site has at least that one
-	if !failed {
-		if gateways, old.passedOver = gateways[:1], c.host; gateways[0].GetNode() != string(c.host) {
+	if c.host == old.node || failure == nil {
+		c.tryHost = now.Add(tryHostEvery)
+	}
+	if failure == nil {
+		if gateways = gateways[:1]; gateways[0].GetNode() != string(c.host) {
 			return // it has joined since the gateways were listed
 		}
 	}
-	c.mending, old.next = true, old.nextSilence(now)
+	ctx, cancel := context.WithCancel(c.life)
+	if c.mending = (&attempt{cancel, failure != nil}); failure != nil {
+		failure = fmt.Errorf("gateway %s: %w", old.node, failure)
+	}
 	c.workers.Go(func() {
-		if err := c.reconnect(c.life, gateways, old); errors.Is(err, ErrRevoked) {
+		defer cancel()
+		if err := c.reconnect(ctx, gateways, old, failure); errors.Is(err, ErrRevoked) {
 			c.do(func() { c.stop(err) })
 		}
-		_ = clock.Sleep(c.life, mendEvery) // a Client that has ended mends nothing
-		c.do(func() { c.mending = false })
+		_ = clock.Sleep(ctx, mendEvery) // what has cancelled this attempt need not wait for it
+		c.do(func() { c.mending = nil })
 	})
 }
 
 // reconnect makes a channel and puts it in use. If it is to replace a certain one, it does so only while that is in use.
-func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, replaces *gatewayChannel) error {
+func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, replaces *gatewayChannel, failure error) error {
 	l, err := race(ctx, gateways, nextAfter, c.connect, func(spare *gatewayChannel) { spare.socket.Close() })
 	if err != nil {
 		return err
@@ -121,16 +148,17 @@ func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, repla
 			l.socket.Close()
 			return
 		}
-		if replaces != nil && replaces.stranded(clock.Now()) {
+		if errors.Is(failure, errStranded) {
 			l.patience = min(2*replaces.patience, mostPatience)
 		}
-		if l.made = clock.Now(); replaces != nil {
-			l.silence = replaces.next
+		if replaces == nil {
+			c.tryHost = 0
 		}
 		if c.channel != nil {
 			c.channel.socket.Close()
 		}
-		c.channel = l
+		close(c.rerouted)
+		c.channel, c.route, c.rerouted = l, Route{l.node, failure}, make(chan struct{})
 		c.session.Reroute(clock.Now())
 		c.workers.Go(func() { c.listen(l) })
 	})

@@ -22,7 +22,7 @@ type Verb uint8
 
 // The verbs, with the name and the body of each.
 const (
-	Login   Verb = iota + 1 // a desktop, and a token; repeated until it is answered
+	Login   Verb = iota + 1 // a desktop, and a token; repeated until it is answered. On an open channel it is a ping
 	Pending                 // the gateway is there, and is waiting for other nodes
 	Granted
 	Carry  // from the gateway, the node that runs the desktop; a packet between the client and the desktop

@@ -70,7 +70,9 @@ func NewServer(now clock.Time, cfg ServerConfig) *Server {
 	s := &Server{cfg: cfg, table: table, peers: make([]*peer, cfg.Plan.sessions), conns: make([]Conn, len(conns)), now: now}
 	for i := range s.peers {
 		if table.sessions[i].serial != 0 {
-			s.seat(now, i).stream.Ping()
+			p := s.seat(now, i)
+			p.stream.Restart(now)
+			p.stream.Ping()
 		}
 	}
 	for i := range conns {

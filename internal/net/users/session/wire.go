@@ -96,6 +96,12 @@ func decode(packet []byte) (h header, p stream.Packet, err error) {
 	return h, p, err
 }
 
+// OnlyAcknowledges reports whether a packet has no data, and so will get no answer.
+func OnlyAcknowledges(packet []byte) bool {
+	h, p, err := decode(packet)
+	return err == nil && h.purpose == carry && len(p.Data) == 0
+}
+
 type frameKind uint8
 
 const (

@@ -14,6 +14,10 @@ const (
 	firstRoundTrip = 100 * time.Millisecond // until one is measured
 	leastTimeout   = 10 * time.Millisecond
 
+	// mostLate bounds the timeout above the shortest round trip. Answers that waited out a pause of the desktop would
+	// otherwise raise it by the length of that pause, and a probe that is too early costs only a packet.
+	mostLate = 100 * time.Millisecond
+
 	// slack is how late timers and processes run. The pace catches up this much, and the window allows for it.
 	slack = 2 * time.Millisecond
 
@@ -120,7 +124,7 @@ func (p *path) timeout() time.Duration {
 	if p.smoothed == 0 {
 		return firstRoundTrip
 	}
-	return max(p.smoothed+max(4*p.variation, slack)+ackDelay, leastTimeout)
+	return max(min(p.smoothed+max(4*p.variation, slack)+ackDelay, p.shortest+mostLate), leastTimeout)
 }
 
 // reordering returns by how much a packet may be overtaken and still be expected.

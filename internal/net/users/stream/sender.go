@@ -12,8 +12,12 @@ const (
 	thinBytes   = 4 << 10
 	repeatDelay = 15 * time.Millisecond
 
-	// Probes of a silent peer slow down, to a quarter of its silence but at most this.
-	slowestProbe = time.Second
+	// After a new path, or a timeout at either end, the user has been waiting already, so for this long a stream is thin in spite of long records.
+	hurryFor = 500 * time.Millisecond
+
+	// Probes of a silent peer slow down, to a quarter of its silence but at most this. So one may be lost,
+	// and the stream still goes on within a second of the path's healing.
+	slowestProbe = 400 * time.Millisecond
 
 	// overhead is about what a packet takes on the wire besides its data.
 	overhead = 150
@@ -34,6 +38,7 @@ type flight struct {
 	fate   fate
 	sent   clock.Time // its latest stamp
 	resent bool
+	repeat bool // it is yet to be sent a second time, if the stream is thin
 	mark   mark // from when it was last sent
 }
 
@@ -50,6 +55,21 @@ type sender struct {
 	heard  clock.Time // when a flight last landed, or the first set out
 	waited clock.Time // the last time that the probe timer started
 	path   path
+
+	hurryTo clock.Time
+	hurried bool // as of the last Send
+}
+
+func newSender(now clock.Time, next uint64, stamp clock.Time) sender {
+	return sender{next: next, echo: max(now-1, stamp), path: newPath(now)}
+}
+
+// hurry has what is in flight, and what is sent soon, repeated if it is little.
+func (s *sender) hurry(now clock.Time) {
+	s.hurryTo, s.hurried = now.Add(hurryFor), true
+	for i := range s.flights {
+		s.flights[i].repeat = true
+	}
 }
 
 // opens returns when the path will take another packet.
@@ -65,7 +85,7 @@ func (s *sender) send(now, stamp clock.Time, size int, last bool) {
 	if len(s.flights) == 0 {
 		s.heard = now
 	}
-	f := flight{Range: Range{s.next, s.next + uint64(size)}, sent: stamp, mark: s.path.mark(now, s.flying)}
+	f := flight{Range: Range{s.next, s.next + uint64(size)}, sent: stamp, repeat: true, mark: s.path.mark(now, s.flying)}
 	s.flights, s.next, s.waited = append(s.flights, f), f.To, now
 	s.flying += f.cost()
 	if s.path.spend(now, f.cost()); last || s.path.limited() {
@@ -75,11 +95,17 @@ func (s *sender) send(now, stamp clock.Time, size int, last bool) {
 
 // resend returns a flight that is due to be sent again, or nil.
 func (s *sender) resend(now, stamp clock.Time, thin bool) (f *flight) {
-	if s.lost > 0 && s.opens() <= now {
+	switch f = s.unrepeated(thin); {
+	case s.lost > 0 && s.opens() <= now:
 		f, s.waited = s.first(lost), now
-	} else if s.probeTime() <= now {
-		f, s.waited = &s.flights[0], now
-	} else if f = s.unrepeated(thin); f == nil || f.sent.Add(repeatDelay) > now {
+		f.repeat = s.hurried
+	case s.probeTime() <= now:
+		if f, s.waited = &s.flights[0], now; now.Sub(s.heard) < hurryFor {
+			s.hurry(now)
+		}
+	case f != nil && f.sent.Add(repeatDelay) <= now:
+		f.repeat = false
+	default:
 		return nil
 	}
 	f.sent, f.resent, f.mark = stamp, true, s.path.mark(now, s.flying)
@@ -98,7 +124,7 @@ func (s *sender) first(want fate) *flight {
 
 func (s *sender) unrepeated(thin bool) *flight {
 	for i := 0; thin && i < len(s.flights); i++ {
-		if f := &s.flights[i]; f.fate == flying && !f.resent {
+		if f := &s.flights[i]; f.fate == flying && f.repeat {
 			return f
 		}
 	}

@@ -43,14 +43,13 @@ type Stream struct {
 
 // New takes up an end from its state and its ring, which is at most MaxWindow long.
 func New(now clock.Time, state *State, ring []byte) *Stream {
-	s := &Stream{state: state, ring: ring}
-	s.Restart(now)
-	return s
+	return &Stream{state: state, ring: ring, out: newSender(now, state.Acked, 0)}
 }
 
-// Restart forgets the path, and which unacknowledged records had arrived. They are all sent again.
+// Restart forgets the path, and which unacknowledged records had arrived. They are all sent again, in a hurry.
 func (s *Stream) Restart(now clock.Time) {
-	s.out = sender{next: s.state.Acked, echo: max(now-1, s.stamp), path: newPath(now)}
+	s.out = newSender(now, s.state.Acked, s.stamp)
+	s.out.hurry(now)
 	s.in.stamp = 0
 }
 
@@ -119,6 +118,10 @@ func (s *Stream) Receive(at clock.Time, p Packet, take func(record []byte) bool)
 		s.state.Acked = max(s.state.Acked, p.Acked)
 		s.out.acknowledge(at, &p, s.state.Acked)
 	}
+	// Data that comes again, later than a thin stream repeats it, shows that the other end has timed out.
+	if len(p.Data) > 0 && p.Offset < s.state.Taken && p.Stamp.Sub(s.in.stamp) > 3*repeatDelay {
+		s.out.hurry(at)
+	}
 	s.in.receive(at, &p, &s.state.Taken, take)
 }
 
@@ -142,6 +145,7 @@ func (s *Stream) Send(now clock.Time) (p Packet, ok bool) {
 }
 
 func (s *Stream) nextData(now, stamp clock.Time) (offset uint64, data []byte) {
+	s.out.hurried = now < s.out.hurryTo
 	if f := s.out.resend(now, stamp, s.thin()); f != nil {
 		return f.From, s.read(f.From, f.To)
 	}
@@ -158,7 +162,9 @@ func (s *Stream) nextData(now, stamp clock.Time) (offset uint64, data []byte) {
 	return from, data
 }
 
-func (s *Stream) thin() bool { return s.Unacked() <= thinBytes && s.state.Acked >= s.bulk }
+func (s *Stream) thin() bool {
+	return s.Unacked() <= thinBytes && (s.state.Acked >= s.bulk || s.out.hurried && !s.out.path.limited())
+}
 
 // Deadline returns when Send may next have a packet, if nothing is written or received before.
 func (s *Stream) Deadline() clock.Time {

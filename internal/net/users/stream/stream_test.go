@@ -52,6 +52,8 @@ type pair struct {
 	wires [2]*wire
 	take  [2]func([]byte) bool
 	feed  func()
+
+	paused bool // end 1 does nothing, and its packets wait
 }
 
 func newPair(t testing.TB, w wire) *pair {
@@ -67,7 +69,11 @@ func newPair(t testing.TB, w wire) *pair {
 func (p *pair) run(length time.Duration) {
 	for end := p.now.Add(length); p.now < end; {
 		next := end
-		for i, s := range p.ends {
+		running := p.ends[:]
+		if p.paused {
+			running = running[:1]
+		}
+		for i, s := range running {
 			for in := p.wires[1-i]; len(in.packets) > 0 && in.packets[0].at <= p.now; in.packets = in.packets[1:] {
 				packet, err := Decode(in.packets[0].encoded)
 				require.NoError(p.t, err)
@@ -81,9 +87,9 @@ func (p *pair) run(length time.Duration) {
 				p.t.Fatal("an end with nothing to send has a deadline that has passed")
 			}
 		}
-		for i, w := range p.wires {
-			if next = min(next, p.ends[i].Deadline()); len(w.packets) > 0 {
-				next = min(next, w.packets[0].at)
+		for i, s := range running {
+			if next = min(next, s.Deadline()); len(p.wires[1-i].packets) > 0 {
+				next = min(next, p.wires[1-i].packets[0].at)
 			}
 		}
 		p.now = max(next, p.now+1)
@@ -179,14 +185,14 @@ func TestASilentPeerIsProbedEverMoreSlowly(t *testing.T) {
 	p.run(5 * time.Second)
 	w.sent = 0
 	p.run(time.Minute)
-	require.InDelta(t, 60, w.sent, 2)
+	require.InDelta(t, int(time.Minute/slowestProbe), w.sent, 2)
 	w.loss = 0
 	require.Greater(t, p.flood(3*time.Second), 20.0)
 }
 
 // A stopped daemon passes on its desktop's last answer when it wakes, by which time that desktop may be gone.
 func TestALateAnswerDoesNotSlowTheProbes(t *testing.T) {
-	for late, least := range map[time.Duration]int{900 * time.Millisecond: 4, 5 * time.Second: 12} {
+	for late, least := range map[time.Duration]int{900 * time.Millisecond: 12, 5 * time.Second: 12} {
 		p := newPair(t, wan(100, 0))
 		out, back := p.wires[0], p.wires[1]
 		p.ends[0].Ping()
@@ -199,7 +205,7 @@ func TestALateAnswerDoesNotSlowTheProbes(t *testing.T) {
 		require.Zero(t, p.ends[0].Unacked())
 		out.sent = 0
 		p.ends[0].Write(nil, []byte("never answered"))
-		p.run(3*slowestProbe + time.Millisecond)
+		p.run(3*time.Second + time.Millisecond)
 		require.Greater(t, out.sent, least, "after an answer that was %v late", late)
 	}
 }
