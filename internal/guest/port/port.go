@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 )
 
 const (
@@ -54,13 +56,13 @@ func Open(file *os.File) (*Port, error) {
 // Send never waits. It drops the packet if the other end is behind, or either is closed.
 func (p *Port) Send(route, packet []byte) {
 	message := append(append(append(make([]byte, 0, BufferSize), byte(len(route))), route...), packet...)
-	_ = p.raw.Control(func(fd uintptr) { _, _ = unix.Write(int(fd), message) })
+	nonblock.Offer(p.raw, message)
 }
 
 // Receive waits for a packet, and returns it in parts of the buffer.
 func (p *Port) Receive(buffer *[BufferSize]byte) (route, packet []byte, err error) {
 	for {
-		n, err := p.file.Read(buffer[:])
+		n, err := nonblock.Read(p.raw, buffer[:])
 		if err != nil {
 			return nil, nil, err
 		}

@@ -3,11 +3,13 @@ package standin
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
@@ -19,6 +21,9 @@ import (
 const (
 	// forever is the wait of a desktop that has nothing to do until something happens.
 	forever = time.Duration(1 << 62)
+
+	// longestRun is how long a busy loop may keep other goroutines waiting, since nothing preempts it.
+	longestRun = time.Millisecond
 
 	// retryDelay is how long the disk is left alone after a request has failed.
 	retryDelay = 50 * time.Millisecond
@@ -36,7 +41,7 @@ type desktop struct {
 	observer *probe.Conn // nil without an observer
 	workers  sync.WaitGroup
 
-	wake     chan struct{} // the control page has changed, the disk has connected, or a packet has come
+	alarm    *nonblock.Alarm // rung after each change of the control page, each packet, and all news of the disk and the observer
 	ordered  chan probe.Orders
 	answered chan error // the outcome of batch
 
@@ -52,11 +57,11 @@ type desktop struct {
 	arrival *audit // nil unless the desktop arrived here and is observed
 }
 
-func newDesktop(s spec, shell *process.Shell) *desktop {
+func newDesktop(s spec, shell *process.Shell, alarm *nonblock.Alarm) *desktop {
 	d := &desktop{
 		config: s.Config, control: shell.Control, region: shell.Region, disk: newDisk(s.DiskSocket, s.Config.ID),
 		users: users{port: shell.Port, site: s.Site},
-		wake:  make(chan struct{}, 1), ordered: make(chan probe.Orders), answered: make(chan error, 1),
+		alarm: alarm, ordered: make(chan probe.Orders, 1), answered: make(chan error, 1),
 	}
 	d.memory = workload.Memory{Bytes: shell.Mapping.Bytes, BeforeWrite: func(n page.Number) {
 		if d.arrival != nil {
@@ -71,24 +76,17 @@ func (d *desktop) live(ctx context.Context) error {
 	defer d.workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.workers.Go(func() { d.control.Watch(ctx, d.nudge) })
+	d.workers.Go(func() { d.control.Watch(ctx, d.alarm.Ring) })
 	defer d.users.port.Close()
-	d.workers.Go(func() { d.users.inbox.Fill(d.users.port, d.nudge) })
+	d.workers.Go(func() { d.users.inbox.Fill(d.users.port, d.alarm.Ring) })
 	if d.observer != nil {
 		defer d.observer.Close()
 		d.workers.Go(func() { d.listenToObserver(ctx) })
 	}
 	if !d.orders.Profile.DiskOff {
-		d.workers.Go(func() { d.disk.keepOpen(ctx, d.nudge) })
+		d.workers.Go(func() { d.disk.keepOpen(ctx, d.alarm.Ring) })
 	}
 	return d.loop(ctx)
-}
-
-func (d *desktop) nudge() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
 }
 
 // listenToObserver ends with the connection. The desktop then carries on under its last orders.
@@ -100,6 +98,7 @@ func (d *desktop) listenToObserver(ctx context.Context) {
 		}
 		select {
 		case d.ordered <- orders:
+			d.alarm.Ring()
 		case <-ctx.Done():
 			return
 		}
@@ -107,28 +106,42 @@ func (d *desktop) listenToObserver(ctx context.Context) {
 }
 
 func (d *desktop) loop(ctx context.Context) error {
-	timer := time.NewTimer(forever)
-	defer timer.Stop()
-	for {
+	defer context.AfterFunc(ctx, d.alarm.Ring)()
+	for rested := clock.Now(); ; {
+		if err := d.takeNews(ctx); err != nil {
+			return err
+		}
 		p := d.control.Permit()
 		wait, err := d.turn(ctx, p)
 		if err != nil {
 			return err
 		}
-		if p.Retired && (d.batch == nil || d.observer == nil) {
+		switch {
+		case p.Retired && (d.batch == nil || d.observer == nil):
 			return d.depart(ctx)
+		case wait > 0:
+			if err := d.alarm.Wait(p.Now.Add(wait)); err != nil {
+				return err
+			}
+			rested = clock.Now()
+		case p.Now.Sub(rested) >= longestRun:
+			runtime.Gosched()
+			rested = p.Now
 		}
-		timer.Reset(wait)
+	}
+}
+
+// takeNews takes all that other goroutines have left for the loop.
+func (d *desktop) takeNews(ctx context.Context) error {
+	for {
 		select {
-		case <-timer.C:
-		case <-d.wake:
 		case d.orders = <-d.ordered:
 			d.obeyed = false
 		case outcome := <-d.answered:
 			if err := d.endBatch(outcome); err != nil {
 				return err
 			}
-		case <-ctx.Done():
+		default:
 			return context.Cause(ctx)
 		}
 	}

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
@@ -35,7 +37,7 @@ func newDisk(path, export string) *disk {
 
 // keepOpen connects, calls opened, and disconnects when ctx ends.
 func (k *disk) keepOpen(ctx context.Context, opened func()) {
-	client, err := nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) { return socket.Dial(ctx, k.path) }, k.export)
+	client, err := nbd.Connect(ctx, k.dial, k.export)
 	if err != nil {
 		return // only ctx ends the attempts
 	}
@@ -44,6 +46,14 @@ func (k *disk) keepOpen(ctx context.Context, opened func()) {
 	close(k.open)
 	opened()
 	<-ctx.Done()
+}
+
+func (k *disk) dial(ctx context.Context) (net.Conn, error) {
+	conn, err := socket.Dial(ctx, k.path)
+	if err != nil {
+		return nil, err
+	}
+	return nonblock.Wrap(conn), nil
 }
 
 func (k *disk) connected() bool {
@@ -74,11 +84,12 @@ func (d *desktop) startBatch(ctx context.Context) {
 	}
 	requests, epoch, arrival := d.batch.Requests, d.epoch, d.arrival
 	d.workers.Go(func() {
-		var group errgroup.Group
-		for i := range requests {
-			group.Go(func() error { return d.request(ctx, &requests[i], epoch, arrival) })
+		var others errgroup.Group
+		for i := 1; i < len(requests); i++ {
+			others.Go(func() error { return d.request(ctx, &requests[i], epoch, arrival) })
 		}
-		d.answered <- group.Wait()
+		d.answered <- cmp.Or(d.request(ctx, &requests[0], epoch, arrival), others.Wait())
+		d.alarm.Ring()
 	})
 }
 

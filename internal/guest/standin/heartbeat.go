@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// fineInterval gives a heartbeat of about 2 ms at worst: Go's timers fire up to 1 ms late.
-	fineInterval = time.Millisecond
+	// fineInterval gives a heartbeat of 2 ms, with room for the time that it takes to wake.
+	fineInterval = 1750 * time.Microsecond
 
 	fineReports   = 20 * time.Millisecond
 	coarseReports = time.Second

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
@@ -63,7 +64,12 @@ func serve(ctx context.Context, s spec, listener *net.UnixListener, self *os.Fil
 		return err
 	}
 
-	d := newDesktop(s, shell)
+	alarm, err := nonblock.NewAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
+	d := newDesktop(s, shell, alarm)
 	if err := d.meetObserver(ctx); err != nil {
 		return err
 	}

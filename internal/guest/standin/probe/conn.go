@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
@@ -73,6 +74,7 @@ func Dial(ctx context.Context, address string, self Process) (*Conn, Orders, err
 	if err != nil {
 		return nil, Orders{}, fmt.Errorf("reach the observer: %w", err)
 	}
+	conn = nonblock.Wrap(conn.(nonblock.Socket))
 	self.Boot, self.Dialled = boot, clock.Now()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	c := &Conn{conn: conn, in: bufio.NewReaderSize(conn, 1024)}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
@@ -79,7 +80,7 @@ func (o *Observer) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("accept a desktop's probe: %w", err)
 		}
-		wg.Go(func() { o.serve(serving, conn) })
+		wg.Go(func() { o.serve(serving, nonblock.Wrap(conn.(nonblock.Socket))) })
 	}
 }
 
