@@ -45,7 +45,7 @@ func (d *desktop) startAudit(ctx context.Context, kind probe.Kind) *audit {
 		disk: newSnapshot(slots, func(first int, dst []byte) error {
 			return d.disk.do(ctx, false, layout.Block(first), dst)
 		}),
-		digest: probe.Digest{Epoch: counters.Epoch, Steps: counters.Steps},
+		digest: probe.Digest{Epoch: counters.Epoch, Steps: counters.Steps, Overlay: probe.Overlay{Layout: layout, Slots: slots}},
 		done:   make(chan struct{}),
 	}
 	d.workers.Go(func() {
@@ -55,6 +55,7 @@ func (d *desktop) startAudit(ctx context.Context, kind probe.Kind) *audit {
 		sweeping.Go(func() { a.digest.Disk, diskErr = d.sweep(ctx, a.disk) })
 		a.digest.Memory, memoryErr = d.sweep(ctx, a.memory)
 		sweeping.Wait()
+		a.digest.Overlay.Sum = a.disk.prints
 		if err := errors.Join(diskErr, memoryErr); err != nil {
 			a.digest.Err = err.Error()
 		}

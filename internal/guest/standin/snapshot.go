@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
 
@@ -26,11 +27,12 @@ type snapshot struct {
 	pages int
 	read  func(first int, dst []byte) error
 
-	mu    sync.Mutex   // guards the rest
-	swept int          // the pages below this are taken
-	early map[int]bool // and so are these
-	sum   xxh3.Uint128
-	err   error // of the first read that failed
+	mu     sync.Mutex   // guards the rest
+	swept  int          // the pages below this are taken
+	early  map[int]bool // and so are these
+	sum    xxh3.Uint128
+	prints probe.PrintSum
+	err    error // of the first read that failed
 }
 
 func newSnapshot(pages int, read func(first int, dst []byte) error) *snapshot {
@@ -72,17 +74,21 @@ func (s *snapshot) take(first int, buffer []byte, sweeping bool) {
 	err := s.read(first, buffer)
 	hashes := make([]xxh3.Uint128, 0, len(buffer)/page.Size)
 	for p := range slices.Chunk(buffer, page.Size) {
-		content := xxh3.Hash128(p).Bytes()
-		hashes = append(hashes, xxh3.Hash128(binary.BigEndian.AppendUint64(content[:], uint64(first+len(hashes)))))
+		hashes = append(hashes, xxh3.Hash128(p))
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.err = cmp.Or(s.err, err)
-	for i, h := range hashes {
+	for i, content := range hashes {
 		if s.taken(first + i) {
 			continue
 		}
+		s.prints.Add(first+i, probe.Print(content.Lo)) // for input as long as a page, XXH3's short hash is half of its long one
+		var placed [24]byte
+		*(*[16]byte)(placed[:]) = content.Bytes()
+		binary.BigEndian.PutUint64(placed[16:], uint64(first+i))
+		h := xxh3.Hash128(placed[:])
 		var carry uint64
 		s.sum.Lo, carry = bits.Add64(s.sum.Lo, h.Lo, 0)
 		s.sum.Hi += h.Hi + carry

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
 
@@ -31,6 +32,11 @@ func TestSnapshotIgnoresWritesEvenInTheMiddleOfARead(t *testing.T) {
 		want, err := newSnapshot(pages, read).sweep(proceed)
 		require.NoError(t, err)
 
+		var prints probe.PrintSum
+		for i := range pages {
+			prints.Add(i, probe.Fingerprint(page.At(data, i)))
+		}
+
 		s := newSnapshot(pages, read)
 		meddle = func() {
 			for _, first := range rapid.SliceOfN(rapid.IntRange(0, pages), 1, 9).Draw(t, "writes") {
@@ -41,6 +47,7 @@ func TestSnapshotIgnoresWritesEvenInTheMiddleOfARead(t *testing.T) {
 		got, err := s.sweep(proceed)
 		require.NoError(t, err)
 		require.Equal(t, want, got)
+		require.Equal(t, prints, s.prints)
 	})
 }
 

@@ -60,7 +60,7 @@ func TestMove(t *testing.T) {
 			require.Greater(t, started.At, stopped.At)
 			require.NotZero(t, stopped.Progress.Done)
 			departed, arrived := r.next(source, probe.Departed).Digest, r.next(destination, probe.Arrived).Digest
-			require.Equal(t, probe.Digest{Epoch: 1, Steps: stopped.Progress.Steps, Memory: arrived.Memory, Disk: arrived.Disk}, arrived)
+			require.Equal(t, probe.Digest{Epoch: 1, Steps: stopped.Progress.Steps, Memory: arrived.Memory, Disk: arrived.Disk, Overlay: arrived.Overlay}, arrived)
 			require.Empty(t, departed.Err)
 			require.Equal(t, c.damage != "memory", departed.Memory == arrived.Memory)
 			require.Equal(t, c.damage != "disk", departed.Disk == arrived.Disk)

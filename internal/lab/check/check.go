@@ -130,11 +130,13 @@ func (c *checker) checkCutovers() {
 		case came == nil || came.Err != "":
 			c.noteUncompared(after.process, before.until)
 		default:
-			c.CutoversCompared++
-			want := *left
+			want, settled := *left, true
 			// Inside a site both sides share one disk, so the old process may have hashed what the new one wrote.
-			if before.node.Site() == after.node.Site() && c.written(after.start.At, before.hashed) {
-				want.Disk = came.Disk
+			if before.node.Site() == after.node.Site() && c.written(after.start.At, before.hashed) && want.Disk != came.Disk {
+				want.Disk, want.Overlay.Sum, settled = came.Disk, came.Overlay.Sum, c.checkOverlay(after)
+			}
+			if settled {
+				c.CutoversCompared++
 			}
 			if want != *came {
 				c.violate(SameState, after.start.At, "left %s with memory %x and disk %x at step %d, but reached %s with memory %x and disk %x at step %d",

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 )
 
@@ -129,6 +131,36 @@ func TestAProcessThatIsLeftInsideASiteMayHashItsSuccessorsWrites(t *testing.T) {
 	a.pause(1000, 5).hash(probe.Departed, 1, 1)
 	s.on("a/2", 2).resume(1100, 5).write(3000, 3002, 2).read(4000, 2).hash(probe.Arrived, 1, 2)
 	require.Empty(t, s.verdict().Violations)
+}
+
+func TestADiskThatIsWrittenAtOnceAfterAMoveInsideASiteIsHeldToItsWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		answered int // the second write before the pause
+		found    probe.Print
+		compared int
+		violated bool
+	}{
+		"the last write is there":              {22, 3, 1, false},
+		"the last write is lost":               {22, 1, 1, true},
+		"the block is as it began":             {22, 0, 1, true},
+		"an unanswered write has happened":     {0, 3, 1, false},
+		"an unanswered write may not be there": {0, 1, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			overlay := probe.Overlay{Layout: workload.Layout{Blocks: 16}, Slots: 9}
+			s, a := begin()
+			a.write(10, 12, 1, 2).write(20, test.answered, 3).pause(1000, 5)
+			a.say(2000, probe.Event{Kind: probe.Departed, Digest: probe.Digest{Disk: [16]byte{1}, Overlay: overlay}})
+			for slot, print := range []probe.Print{7: test.found, 8: 2} {
+				overlay.Sum.Add(slot, print)
+			}
+			b := s.on("a/2", 2).resume(1100, 5).write(1101, 1102, 4).read(4000, 4, 2)
+			b.say(5000, probe.Event{Kind: probe.Arrived, Digest: probe.Digest{Disk: [16]byte{2}, Overlay: overlay}})
+			v := s.verdict()
+			require.Equal(t, test.compared, v.CutoversCompared)
+			require.Equal(t, test.violated, slices.ContainsFunc(v.Violations, func(v report.Violation) bool { return v.Promise == SameState }))
+		})
+	}
 }
 
 func TestBrokenPromises(t *testing.T) {

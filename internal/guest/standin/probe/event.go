@@ -18,11 +18,14 @@
 package probe
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
 
 // A Process is one stand-in process.
@@ -147,4 +150,24 @@ type Digest struct {
 	Memory [16]byte      // of every page
 	Disk   [16]byte      // of every block that the desktop has ever written
 	Err    string        // why hashing failed, in which case the hashes mean nothing
+
+	Overlay Overlay
+}
+
+// An Overlay describes the blocks that Digest.Disk covers in a way that can be checked against the desktop's writes.
+type Overlay struct {
+	Layout workload.Layout
+	Slots  int
+	Sum    PrintSum
+}
+
+// A PrintSum is a hash of slots' prints, which may be added in any order.
+type PrintSum uint64
+
+// Add counts one slot.
+func (s *PrintSum) Add(slot int, p Print) {
+	var placed [16]byte
+	binary.BigEndian.PutUint64(placed[:], uint64(slot))
+	binary.BigEndian.PutUint64(placed[8:], uint64(p))
+	*s += PrintSum(xxh3.Hash(placed[:]))
 }
