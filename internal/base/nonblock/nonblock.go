@@ -8,6 +8,7 @@
 package nonblock
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -19,50 +20,45 @@ import (
 
 // Read is os.File.Read for a descriptor that is in the runtime's poller.
 func Read(raw syscall.RawConn, p []byte) (n int, err error) {
-	var errno syscall.Errno
-	err = raw.Read(func(fd uintptr) bool {
-		n, errno = transfer(unix.SYS_READ, fd, p)
-		return errno != unix.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("read", errno)
-	case n == 0 && len(p) > 0:
+	if waiting := raw.Read(func(fd uintptr) bool {
+		n, err = ReadNow(fd, p)
+		return !errors.Is(err, unix.EAGAIN)
+	}); waiting != nil {
+		return 0, waiting
+	}
+	if n == 0 && len(p) > 0 && err == nil {
 		return 0, io.EOF
 	}
-	return n, nil
+	return n, os.NewSyscallError("read", err)
 }
 
 // Write is os.File.Write for a descriptor that is in the runtime's poller. Concurrent writes do not mingle.
 func Write(raw syscall.RawConn, p []byte) (n int, err error) {
-	var errno syscall.Errno
-	err = raw.Write(func(fd uintptr) bool {
-		for errno = 0; n < len(p) && errno == 0; {
+	if waiting := raw.Write(func(fd uintptr) bool {
+		for err = nil; n < len(p) && err == nil; {
 			var more int
-			more, errno = transfer(unix.SYS_WRITE, fd, p[n:])
+			more, err = WriteNow(fd, p[n:])
 			n += more
 		}
-		return errno != unix.EAGAIN
-	})
-	if err == nil && errno != 0 {
-		err = os.NewSyscallError("write", errno)
+		return !errors.Is(err, unix.EAGAIN)
+	}); waiting != nil {
+		return n, waiting
 	}
-	return n, err
+	return n, os.NewSyscallError("write", err)
 }
 
-// Offer writes a datagram if there is room for it, and otherwise drops it.
-func Offer(raw syscall.RawConn, p []byte) {
-	_ = raw.Control(func(fd uintptr) { _, _ = transfer(unix.SYS_WRITE, fd, p) })
-}
+// ReadNow is read(2) on a non-blocking descriptor.
+func ReadNow(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_READ, fd, p) }
 
-func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+// WriteNow is write(2) on a non-blocking descriptor.
+func WriteNow(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p) }
+
+func transfer(call, fd uintptr, p []byte) (int, error) {
 	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
 	if errno != 0 {
 		return 0, errno
 	}
-	return int(n), 0
+	return int(n), nil
 }
 
 // A Socket is a connection that gives access to its descriptor, as those of package net do.

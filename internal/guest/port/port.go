@@ -56,7 +56,7 @@ func Open(file *os.File) (*Port, error) {
 // Send never waits. It drops the packet if the other end is behind, or either is closed.
 func (p *Port) Send(route, packet []byte) {
 	message := append(append(append(make([]byte, 0, BufferSize), byte(len(route))), route...), packet...)
-	nonblock.Offer(p.raw, message)
+	_ = p.raw.Control(func(fd uintptr) { _, _ = nonblock.WriteNow(fd, message) })
 }
 
 // Receive waits for a packet, and returns it in parts of the buffer.

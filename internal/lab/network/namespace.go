@@ -14,16 +14,23 @@ import (
 // descriptor, its sockets and its processes.
 type namespace struct{ handle netns.NsHandle }
 
-// newNamespace makes a namespace without IPv6, whose chatter would wake idle
-// links, and with the given settings under /proc/sys/net/ipv4.
+// turnedOff are the settings that remove what a kernel may have and the lab does not want.
+var turnedOff = map[string]string{
+	"ipv6/conf/default/disable_ipv6": "1", // its chatter would wake idle links
+	"bridge/bridge-nf-call-iptables": "0", // it routes each bridged packet, for a firewall that has no rules
+}
+
+// newNamespace makes a namespace with the given settings under /proc/sys/net/ipv4.
 func newNamespace(settings map[string]string) (namespace, error) {
 	ns := namespace{netns.None()}
 	err := excursion(func() (err error) {
 		if ns.handle, err = netns.New(); err != nil {
 			return fmt.Errorf("make a network namespace: %w", err)
 		}
-		if err := os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		for name, value := range turnedOff {
+			if err := os.WriteFile("/proc/sys/net/"+name, []byte(value), 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 		for name, value := range settings {
 			if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/base/nonblock"
 )
 
 // tick spaces a port's wake-ups, which cost far more than its packets do. A port
@@ -59,21 +61,17 @@ type port struct {
 
 func (c *core) port(site int) *port { return &port{core: c, site: site, down: &c.down[site]} }
 
-// run serves a device until that fails. With no packets it sleeps without a timer.
+// run serves a device until that fails.
 func (p *port) run(device int) error {
 	poll := []unix.PollFd{{Fd: int32(device), Events: unix.POLLIN}}
-	var timespec unix.Timespec
 	for {
-		var timeout *unix.Timespec
-		watched := poll
+		wait, watched := longestSleep, poll
 		if due, ok := p.next(); ok {
-			wait := max(0, due.Truncate(tick)+tick-p.core.now())
-			timespec, timeout = unix.NsecToTimespec(int64(wait)), &timespec
-			if wait <= tick {
+			if wait = min(max(0, due.Truncate(tick)+tick-p.core.now()), wait); wait <= tick {
 				watched = nil
 			}
 		}
-		if _, err := unix.Ppoll(watched, timeout, nil); err != nil && !errors.Is(err, unix.EINTR) {
+		if err := sleep(watched, wait); err != nil {
 			return fmt.Errorf("wait for packets: %w", err)
 		}
 		if err := p.receive(device); err != nil {
@@ -106,7 +104,7 @@ func (p *port) receive(device int) error {
 			p.free = append(p.free, new(packet))
 		}
 		k := p.free[len(p.free)-1]
-		size, err := unix.Read(device, k.data[:])
+		size, err := nonblock.ReadNow(uintptr(device), k.data[:])
 		if errors.Is(err, unix.EAGAIN) {
 			return nil
 		} else if err != nil {
@@ -151,7 +149,7 @@ func (p *port) deliver(device int) error {
 	}
 	for k := p.falling.take(now); k != nil; k = p.falling.take(now) {
 		p.core.lateness.add(p.core.now() - k.due)
-		if _, err := unix.Write(device, k.data[:k.size]); err != nil {
+		if _, err := nonblock.WriteNow(uintptr(device), k.data[:k.size]); err != nil {
 			return fmt.Errorf("write a packet: %w", err)
 		}
 		p.free = append(p.free, k)

@@ -58,7 +58,8 @@ func Start(devices []*os.File, links []Conditions, seed uint64) (*Shaper, error)
 	cmd := role.Command()
 	cmd.ExtraFiles = devices
 	// No port waits for the Go scheduler, and packets are reused, so the collector has no need to run.
-	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", len(links)+2), "GOGC=off", "GOMEMLIMIT=1GiB"}
+	// Signals to preempt a port would only wake it.
+	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", len(links)+2), "GOGC=off", "GOMEMLIMIT=1GiB", "GODEBUG=asyncpreemptoff=1"}
 	child, err := startUrgent(func() (*reexec.Child[request, Stats], error) { return reexec.Start[request, Stats](cmd) })
 	if err != nil {
 		return nil, err
