@@ -93,7 +93,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has under a tenth of its disk free. Lower its standby_quota, or add a node."
+          summary: "{{ $labels.node }} has under a tenth of its disk free. It will soon evict standbys. Free some space, or add a node."
       - alert: DriftdeskCertificateEnds
         expr: driftdesk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: critical}

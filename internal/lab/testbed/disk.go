@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,11 +19,12 @@ const imageSize = 32 << 30
 type disk struct {
 	root     string
 	image    string // or empty
+	size     int64  // of the image
 	snapshot string // a folder, which exists once one has been taken
 }
 
-func newDisk(home string, own bool) *disk {
-	d := &disk{root: filepath.Join(home, "disk"), snapshot: filepath.Join(home, "snapshot")}
+func newDisk(home string, own bool, size int64) *disk {
+	d := &disk{size: cmp.Or(size, imageSize), root: filepath.Join(home, "disk"), snapshot: filepath.Join(home, "snapshot")}
 	if own {
 		d.image = filepath.Join(home, "disk.img")
 	}
@@ -43,7 +45,7 @@ func (d *disk) reset(from string) error {
 		}
 		return mirror(d.root, from, always, writeOut)
 	}
-	if err := errors.Join(os.WriteFile(d.image, nil, 0o600), os.Truncate(d.image, imageSize)); err != nil {
+	if err := errors.Join(os.WriteFile(d.image, nil, 0o600), os.Truncate(d.image, d.size)); err != nil {
 		return err
 	}
 	// A new sparse file reads as zeros, so nothing needs clearing.

@@ -59,6 +59,9 @@ type Options struct {
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
 	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower.
 	OwnDisks bool
+
+	// DiskBytes is the size of each of those disks, if they are to be smaller than usual.
+	DiskBytes int64
 	// SlowDisks passes every sync through the node's supervisor, which SlowDisk needs. It adds some tens of microseconds to each.
 	SlowDisks bool
 	// Loopback runs the cluster as if without root.
@@ -189,7 +192,7 @@ func (c *Cluster) addNode(name cluster.Node, api string) *node {
 		name: name, api: api, settings: settings, options: &c.options, network: c.network,
 		runDir: filepath.Join(c.folder.run, fmt.Sprint(len(c.nodes))),
 		log:    filepath.Join(c.folder.logs, filepath.Base(home)+".log"),
-		disk:   newDisk(home, c.options.OwnDisks),
+		disk:   newDisk(home, c.options.OwnDisks, c.options.DiskBytes),
 	}
 	c.nodes, c.byName[name] = append(c.nodes, n), n
 	return n

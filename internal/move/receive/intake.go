@@ -137,11 +137,17 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
 			return record, nil
 		}
-		if !known && !in.Shelf.Admits(h.Worth, h.Size) {
+		if !known && !in.Shelf.Admits(ctx, h.Worth, h.Size) {
 			return nil, protocol.Refuse("%s has no room within its quota for a standby worth %.2f", in.Self, h.Worth)
 		}
 	}
-	err := in.Site.Apply(ctx, h.Keep())
+	keep, displacing := h.Keep(), h.Keep()
+	displacing.Bytes = 0 // lesser standbys give way as it comes
+	err := in.Site.Apply(ctx, keep)
+	if errors.Is(err, ledger.ErrFull) && in.wouldKeep(displacing) && in.Shelf.CanMakeRoom(ctx, h.Worth, h.Size) {
+		keep = displacing
+		err = in.Site.Apply(ctx, keep)
+	}
 	if errors.Is(err, ledger.ErrFull) || errors.Is(err, ledger.ErrDraining) {
 		return nil, protocol.Refuse("%v", err)
 	}
@@ -149,12 +155,18 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		in.Site.Do(func() {
 			state := in.Site.Agent.State()
 			record = state.Desktop(in.name)
-			if chosen, refused := state.Rehearse(h.Keep(), time.Now()); refused == nil && chosen != record.Host.Node {
+			if chosen, refused := state.Rehearse(keep, time.Now()); refused == nil && chosen != record.Host.Node {
 				err = fmt.Errorf("its standby is being copied to %s, which is to keep it", chosen)
 			}
 		})
 	}
 	return record, err
+}
+
+func (in *intake) wouldKeep(keep ledger.Keep) bool {
+	var refusal error
+	in.Site.Do(func() { _, refusal = in.Site.Agent.State().Rehearse(keep, time.Now()) })
+	return refusal == nil
 }
 
 // open checks the layers, and takes the standby's memory.

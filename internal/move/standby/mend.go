@@ -273,8 +273,7 @@ func (s *Shelf) Serve(ctx context.Context, from cluster.Node, conn net.Conn) {
 	case push:
 		err = s.servePush(ctx, from, conn, q)
 	case askRoom:
-		_, used, quota := s.Usage()
-		err = send(conn, room{quota - used})
+		err = send(conn, s.ownRoom(q.Worth))
 	case handOver:
 		err = send(conn, handedOver{s.mayGo(ctx, from, q)})
 	}

@@ -1,67 +1,91 @@
 package standby
 
 import (
-	"cmp"
 	"context"
-	"io/fs"
-	"path/filepath"
+	"errors"
+	"maps"
 	"slices"
-	"syscall"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const (
+	// The free space is checked every second. A configured quota takes a walk of all the files, and is checked this often.
 	checkQuotaEvery = 10 * time.Second
-	maxSearches     = 64
 
-	// A new standby displaces only those of less than this part of its worth. Equals would displace each other for ever.
-	displaces = 0.9
+	// For this long, the files of a standby that has been evicted count as free, and one that could not be is passed over.
+	evictionSettles = 30 * time.Second
+
+	roomsWithin = 3 * time.Second
+	maxSearches = 64
 )
 
-// A holding is this node's part of one standby: a replica of its overlay, and on its keeper and its heir, its memory.
-type holding struct {
-	record *ledger.Desktop
-	worth  float64
-	bytes  int64
+// askRoom begins a stream, and is answered with room.
+type (
+	askRoom struct{ Worth float64 }
+	room    struct {
+		Bytes      int64 // how much of the node's quota is unused
+		Displacing int64 // the same once all that is worth clearly less had been given up
+	}
+)
+
+// An eviction is a recent try to get a standby off this node.
+type eviction struct {
+	dirs []string
+	at   time.Time
 }
 
-// askRoom begins a stream, and is answered with room: how much of the node's quota is unused.
-type (
-	askRoom struct{}
-	room    struct{ Bytes int64 }
-)
-
-// keepToQuota passes standbys that are over the quota to nodes that have room, or else gives them up, until ctx ends.
+// keepToQuota evicts the standbys that take more disk than they may, until ctx ends. A standby must be in excess at two
+// checks in a row, since space may be about to come free: another node may just have had the site give up a standby.
 func (s *Shelf) keepToQuota(ctx context.Context) {
-	for clock.Sleep(ctx, checkQuotaEvery) == nil {
-		excess := evictions(s.holdings(), s.cfg.Quota)
-		if len(excess) == 0 {
+	recent := map[string]eviction{}
+	var before []holding
+	for checked := (time.Time{}); rest(ctx, nil); {
+		if sp := s.space(); len(before) == 0 && sp.free >= sp.keptFree() && (sp.quota == 0 || time.Since(checked) < checkQuotaEvery) {
 			continue
 		}
-		rooms := s.rooms(ctx)
-		for _, h := range s.replaceable(ctx, excess) {
-			d := h.record
-			if to := roomiest(rooms, d); rooms[to] > h.bytes && s.cfg.Site.Apply(ctx, ledger.Shift{Name: d.Name, Term: d.Term, To: to}) == nil {
-				s.cfg.Log.Info("passing a standby to another node, to stay within the quota", "desktop", d.Name, "to", to, "bytes", h.bytes)
-				rooms[to] -= h.bytes
-				continue
+		checked = time.Now()
+		maps.DeleteFunc(recent, func(_ string, e eviction) bool { return time.Since(e.at) > evictionSettles })
+		now := s.inventoryAfter(recent).excess()
+		excess := slices.DeleteFunc(slices.Clone(now), func(h holding) bool { return !includes(before, h) })
+		before = now
+		found := s.findable(ctx, excess)
+		for i, h := range excess {
+			if found[i] {
+				s.evict(ctx, h)
 			}
-			s.cfg.Log.Info("giving up a standby, to stay within the quota", "desktop", d.Name, "worth", h.worth, "bytes", h.bytes)
-			_ = s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) // or it is still over the quota at the next check
+			recent[h.record.Name] = eviction{h.dirs, time.Now()}
 		}
 	}
 }
 
-// replaceable returns the standbys whose desktops can be found. Any other may be the last copy of one whose site has been lost (R2).
-func (s *Shelf) replaceable(ctx context.Context, holdings []holding) []holding {
+// inventoryAfter is inventory, such that no standby goes for space that is already being freed, and others go in place of those that cannot.
+func (s *Shelf) inventoryAfter(recent map[string]eviction) inventory {
+	freeing := map[string]int64{}
+	for name, e := range recent {
+		freeing[name] = sizeOf(e.dirs...)
+	}
+	inv := s.inventory()
+	for i, h := range inv.holdings {
+		if _, tried := recent[h.record.Name]; tried {
+			inv.holdings[i].worth = ledger.Coming
+			delete(freeing, h.record.Name)
+		}
+	}
+	for _, bytes := range freeing {
+		inv.disk += bytes
+	}
+	return inv
+}
+
+// findable reports for each standby whether its desktop can be found. Any other may be the last copy of one whose site has been lost (R2).
+func (s *Shelf) findable(ctx context.Context, holdings []holding) []bool {
 	found := make([]bool, len(holdings))
 	var searches errgroup.Group
 	searches.SetLimit(maxSearches)
@@ -73,110 +97,88 @@ func (s *Shelf) replaceable(ctx context.Context, holdings []holding) []holding {
 		})
 	}
 	_ = searches.Wait()
-	var replaceable []holding
-	for i, h := range holdings {
-		if found[i] {
-			replaceable = append(replaceable, h)
-		}
-	}
-	return replaceable
+	return found
 }
 
-// rooms returns the unused quota of the site's other nodes, of those that answer and take new copies.
-func (s *Shelf) rooms(ctx context.Context) map[cluster.Node]int64 {
-	ctx, cancel := context.WithTimeout(ctx, checkQuotaEvery)
-	defer cancel()
-	rooms := map[cluster.Node]int64{}
-	s.cfg.Site.Read(func(state *ledger.State) {
-		for name, n := range state.Nodes {
-			if name != s.cfg.Self && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
-				rooms[name] = 0
+// evict passes this node's part of a standby to a node that has room, or that can make room by evicting a lesser one.
+// Failing that, it has the site give up the standby. The ledger refuses either if the record has changed meanwhile.
+func (s *Shelf) evict(ctx context.Context, h holding) {
+	d, log := h.record, s.cfg.Log.With("desktop", h.record.Name, "worth", h.worth, "bytes", h.bytes)
+	if to := taker(s.rooms(ctx, h.worth, d.Copies()), h.bytes); to != "" {
+		err := s.cfg.Site.Apply(ctx, ledger.Shift{Name: d.Name, Term: d.Term, To: to})
+		if err == nil {
+			log.Info("passed a standby to another node, for lack of disk", "to", to)
+		}
+		if !errors.Is(err, ledger.ErrFull) {
+			return
+		}
+	}
+	if s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) == nil {
+		log.Info("gave up a standby, for lack of disk")
+	}
+}
+
+// taker returns the node with the most unused room if that suffices, or else the one that could make the most, or else none.
+func taker(rooms map[cluster.Node]room, bytes int64) (best cluster.Node) {
+	for _, of := range []func(room) int64{func(r room) int64 { return r.Bytes }, func(r room) int64 { return r.Displacing }} {
+		most := bytes
+		for node, r := range rooms {
+			if of(r) > most {
+				best, most = node, of(r)
 			}
 		}
-	})
-	for node := range rooms {
-		if conn, err := s.dial(ctx, node, askRoom{}); err == nil {
-			answer, _ := receive[room](conn)
-			rooms[node] = answer.Bytes
-		}
-	}
-	return rooms
-}
-
-// roomiest returns the node with the most room of those that have no part of a standby, if any has room.
-func roomiest(rooms map[cluster.Node]int64, d *ledger.Desktop) (best cluster.Node) {
-	for node, bytes := range rooms {
-		if bytes > rooms[best] && !slices.Contains(d.Copies(), node) {
-			best = node
+		if best != "" {
+			break
 		}
 	}
 	return best
 }
 
-// Admits reports whether a new standby would fit the quota once all that are worth clearly less had been given up.
-func (s *Shelf) Admits(worth float64, bytes int64) bool {
-	return admits(s.holdings(), s.cfg.Quota, worth, bytes)
+// ownRoom is this node's answer to askRoom.
+func (s *Shelf) ownRoom(worth float64) room {
+	inv := s.inventory()
+	return room{Bytes: inv.room(0), Displacing: inv.room(worth)}
 }
 
-// Usage returns how many standbys this node holds a part of, the disk that they take, and the quota.
-func (s *Shelf) Usage() (count int, bytes, quota int64) {
-	for _, h := range s.holdings() {
-		count, bytes = count+1, bytes+h.bytes
-	}
-	return count, bytes, s.cfg.Quota
-}
-
-func admits(holdings []holding, quota int64, worth float64, bytes int64) bool {
-	for _, h := range holdings {
-		if h.worth >= worth*displaces {
-			quota -= h.bytes
-		}
-	}
-	return bytes <= quota
-}
-
-// evictions returns the least worth that must go. A standby saves the link about as many
-// bytes as it takes on disk, so its size does not count. One that a move is using stays.
-func evictions(holdings []holding, quota int64) []holding {
-	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.worth, a.worth) })
-	for i, h := range holdings {
-		if quota -= h.bytes; quota < 0 && h.worth < ledger.Coming {
-			return holdings[i:]
-		}
-	}
-	return nil
-}
-
-func (s *Shelf) holdings() []holding {
-	var holdings []holding
-	var dirs []string
-	s.cfg.Site.Do(func() {
-		agent := s.cfg.Site.Agent
-		for _, d := range agent.State().Desktops {
-			if d.Presence == ledger.Away && slices.Contains(d.Copies(), agent.Self().Node) {
-				h := holding{record: d, worth: d.WorthAt(time.Now())}
-				if agent.State().Orphaned(d) { // so that others go in its place
-					h.worth = ledger.Coming
-				}
-				holdings, dirs = append(holdings, h), append(dirs, agent.Dir(d.Name, d.Spec.ID))
+// rooms asks the site's other nodes that take new copies, but for the given ones. One that does not answer has no room.
+func (s *Shelf) rooms(ctx context.Context, worth float64, except []cluster.Node) map[cluster.Node]room {
+	ctx, cancel := context.WithTimeout(ctx, roomsWithin)
+	defer cancel()
+	var nodes []cluster.Node
+	s.cfg.Site.Read(func(state *ledger.State) {
+		for name, n := range state.Nodes {
+			if name != s.cfg.Self && !slices.Contains(except, name) && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
+				nodes = append(nodes, name)
 			}
 		}
 	})
-	for i, h := range holdings {
-		holdings[i].bytes = sizeOf(dirs[i]) + sizeOf(filepath.Join(s.cfg.Dir, site.Folder(h.record.Name, sized(h.record.Spec).ID)))
+	answers := make([]room, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			if conn, err := s.dial(ctx, node, askRoom{worth}); err == nil {
+				answers[i], _ = receive[room](conn)
+			}
+		})
 	}
-	return holdings
+	asking.Wait()
+	rooms := map[cluster.Node]room{}
+	for i, node := range nodes {
+		rooms[node] = answers[i]
+	}
+	return rooms
 }
 
-// sizeOf counts what it can find, since files come and go meanwhile.
-func sizeOf(dir string) (bytes int64) {
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				bytes += info.Size() / max(int64(info.Sys().(*syscall.Stat_t).Nlink), 1) // a checkpoint shares its replica's files
-			}
-		}
-		return nil
-	})
-	return bytes
+// Admits reports whether a new standby would fit at this node, or else at enough others, once all that are worth clearly less had been given up.
+func (s *Shelf) Admits(ctx context.Context, worth float64, bytes int64) bool {
+	return s.ownRoom(worth).Displacing >= bytes || s.CanMakeRoom(ctx, worth, bytes)
+}
+
+// CanMakeRoom reports whether each replica of a new standby would find a node, once all that are worth clearly less had been given up.
+func (s *Shelf) CanMakeRoom(ctx context.Context, worth float64, bytes int64) bool {
+	rooms := s.rooms(ctx, worth, nil)
+	rooms[s.cfg.Self] = s.ownRoom(worth)
+	needed := min(len(rooms), ledger.Replication)
+	maps.DeleteFunc(rooms, func(_ cluster.Node, r room) bool { return r.Displacing < bytes })
+	return len(rooms) >= needed
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -34,7 +33,7 @@ const closeAfter = 15 * time.Second
 type Config struct {
 	Self  cluster.Node
 	Dir   string
-	Quota int64  // zero means half the file system
+	Quota int64  // zero leaves standbys whatever disk the desktops do not need
 	FS    vfs.FS // for the copies; nil means vfs.OS
 	Site  *site.Handle
 	Log   *slog.Logger
@@ -52,6 +51,7 @@ type Shelf struct {
 	untidy  chan struct{}
 	replans chan struct{}
 	disks   atomic.Int64 // as in space
+	used    atomic.Int64 // by standbys, at the last inventory
 
 	mu    sync.Mutex
 	slots map[string]*slot // by desktop
@@ -62,13 +62,6 @@ func OpenShelf(cfg Config) (*Shelf, error) {
 	s := &Shelf{cfg: cfg, untidy: make(chan struct{}, 1), replans: make(chan struct{}, 1), slots: map[string]*slot{}}
 	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
 		return nil, err
-	}
-	if cfg.Quota == 0 {
-		size, _, err := vfs.Space(cfg.Dir)
-		if err != nil {
-			return nil, fmt.Errorf("read the size of %s: %w", cfg.Dir, err)
-		}
-		s.cfg.Quota = size / 2
 	}
 	folders, err := vfs.OS.List(cfg.Dir)
 	for _, folder := range folders {

@@ -51,7 +51,7 @@ type Node struct {
 	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 90% of the machine's
 	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
-	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means half the data folder's file system
+	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
 	NoPreload     bool         `toml:"no_preload,omitempty"`     // keeps likely standbys out of spare memory
 	SharedLayers  []string     `toml:"shared_layers,omitempty"`  // read-only folders of base layers
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot

@@ -1,0 +1,107 @@
+//go:build external
+
+package e2e
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+const (
+	smallDisk = 256 * mib // of which the file system leaves about 170 MiB for files
+	keptFree  = 40 * mib  // what standbys leave free of it
+
+	evictionsEnd = 3 * time.Second // a node checks its disk every second
+)
+
+// onSmallDisks is a world with the given number of nodes at south, and no copying ahead, which would hide a loss.
+func onSmallDisks(t *testing.T, nodes int) *world {
+	options := shaped(1000)
+	options.OwnDisks, options.DiskBytes, options.Sites[1].Nodes = true, smallDisk, nodes
+	w := newWorld(t, options)
+	w.copyAhead(false, north, south)
+	return w
+}
+
+// filled creates an idle desktop at north, whose disk has 12 MiB that cannot be compressed.
+func (w *world) filled(name string) *mirror {
+	m := w.idle(name).open(baseImage(baseKey))
+	m.fill(baseBytes, 12*mib)
+	return m
+}
+
+// visited is filled, with a standby at south.
+func (w *world) visited(name string) *mirror {
+	m := w.filled(name)
+	move(m.desktop, south)
+	move(m.desktop, north)
+	return m
+}
+
+func (w *world) crowd(free int64, nodes ...cluster.Node) {
+	w.hit(func(node cluster.Node) (testbed.Undo, error) { return w.CrowdDisk(node, free) }, nodes...)
+}
+
+func TestStandbysMayTakeOverHalfOfADisk(t *testing.T) {
+	w := onSmallDisks(t, 3)
+	var mirrors []*mirror
+	for range 8 {
+		mirrors = append(mirrors, w.visited(newName()))
+	}
+	time.Sleep(evictionsEnd)
+	for _, m := range mirrors {
+		require.Less(t, move(m.desktop, south).GetBytesSent(), little)
+	}
+}
+
+// evicted returns the desktops whose standbys south's nodes have logged with the given words, once no more follow.
+func (w *world) evicted(words string) (names []string) {
+	line := regexp.MustCompile(words + `.* desktop=(\S+)`)
+	read := func() []string {
+		for _, node := range w.Nodes(south) {
+			for _, match := range line.FindAllStringSubmatch(w.log(node), -1) {
+				names = append(names, match[1])
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	w.eventually(func(c *assert.CollectT) { assert.NotEmpty(c, read()) })
+	time.Sleep(evictionsEnd)
+	return read()
+}
+
+func TestANodeThatRunsShortOfDiskPassesOnOnlyTheStandbysThatItMust(t *testing.T) {
+	w := onSmallDisks(t, 4)
+	mirrors := []*mirror{w.visited("alice"), w.visited("bob"), w.visited("carol")}
+	w.crowd(keptFree-4*mib, cluster.Node(mirrors[0].standby(south).GetKeeper()))
+	require.Equal(t, []string{"alice"}, w.evicted("(?:passed|gave up) a standby"))
+	for _, m := range mirrors {
+		require.Less(t, move(m.desktop, south).GetBytesSent(), little)
+		m.compare()
+	}
+}
+
+func TestOnFullDisksTheLeastWorthGoesAndARequestedMoveDisplacesTheRest(t *testing.T) {
+	w := onSmallDisks(t, 3)
+	for _, name := range []string{"alice", "bob", "carol", "erin", "frank", "grace"} {
+		w.visited(name)
+	}
+	w.crowd(keptFree-4*mib, w.Nodes(south)...)
+	require.Equal(t, []string{"alice"}, w.evicted("gave up a standby"))
+
+	// It would not fit beside the standbys, if its memory were all in use.
+	w.must("desktop", "create", "dave", "--image", "base", "--site", string(north), "--memory", "40MiB", "--workload", "off")
+	first := w.desktop("dave").open(baseImage(baseKey))
+	first.fill(baseBytes, 12*mib)
+	move(first.desktop, south)
+	first.compare()
+	require.Equal(t, []string{"alice", "bob"}, w.evicted("gave up a standby"))
+}

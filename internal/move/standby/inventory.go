@@ -1,0 +1,131 @@
+package standby
+
+import (
+	"cmp"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// A new standby displaces only those of less than this part of its worth. Equals would displace each other for ever.
+const displaces = 0.9
+
+// A holding is this node's part of one standby: a replica of its overlay, and on its keeper, its memory.
+type holding struct {
+	record *ledger.Desktop
+	dirs   []string
+	worth  float64
+	bytes  int64
+}
+
+func includes(holdings []holding, h holding) bool {
+	return slices.ContainsFunc(holdings, func(other holding) bool { return other.record.Name == h.record.Name })
+}
+
+// An inventory is what a node's standbys take and may take.
+// Heirs' copies count as free space in it, since they are given up before any standby is.
+type inventory struct {
+	holdings []holding
+	seconds  int64 // what the heir's copies of those standbys take besides
+	disk     int64 // what the file system leaves to the holdings, which is negative if it is too full even without them
+	limit    int64 // the configured quota, or zero
+}
+
+// quota returns what the holdings may take.
+func (inv inventory) quota() int64 { return max(min(inv.disk, cmp.Or(inv.limit, unlimited)), 0) }
+
+func (inv inventory) bytes() (sum int64) {
+	for _, h := range inv.holdings {
+		sum += h.bytes
+	}
+	return sum
+}
+
+// room returns what a new standby could take once all that are worth clearly less had been given up.
+// The configured quota does not hold back a requested move.
+func (inv inventory) room(worth float64) int64 {
+	room := inv.quota()
+	if worth >= ledger.Coming {
+		room = inv.disk
+	}
+	for _, h := range inv.holdings {
+		if h.worth >= worth*displaces {
+			room -= h.bytes
+		}
+	}
+	return room
+}
+
+// excess returns the standbys that must go, which are those of least worth, the least first. A standby saves the
+// link about as many bytes as it takes on disk, so its size does not count. One that a move is using stays.
+func (inv inventory) excess() []holding {
+	holdings := slices.SortedFunc(slices.Values(inv.holdings), func(a, b holding) int { return cmp.Compare(a.worth, b.worth) })
+	over, count := inv.bytes()-inv.quota(), 0
+	for ; over > 0 && count < len(holdings) && holdings[count].worth < ledger.Coming; count++ {
+		over -= holdings[count].bytes
+	}
+	return holdings[:count]
+}
+
+// inventory measures the node's standbys.
+func (s *Shelf) inventory() inventory {
+	inv := inventory{holdings: s.holdings(), limit: s.cfg.Quota}
+	seconds := map[string]int64{}
+	for _, sl := range s.secondCopies() {
+		seconds[sl.name] = sizeOf(sl.path(sl.status().id))
+		inv.disk += seconds[sl.name]
+	}
+	for i, h := range inv.holdings {
+		second := seconds[h.record.Name]
+		inv.holdings[i].bytes, inv.seconds = max(sizeOf(h.dirs...)-second, 0), inv.seconds+second
+	}
+	s.used.Store(inv.bytes() + inv.seconds)
+	sp := s.space()
+	inv.disk += inv.bytes() + sp.free - sp.keptFree()
+	return inv
+}
+
+// holdings returns them without their bytes.
+func (s *Shelf) holdings() (holdings []holding) {
+	s.cfg.Site.Do(func() {
+		agent := s.cfg.Site.Agent
+		for _, d := range agent.State().Desktops {
+			if d.Presence != ledger.Away || !slices.Contains(d.Copies(), agent.Self().Node) {
+				continue
+			}
+			memory := filepath.Join(s.cfg.Dir, site.Folder(d.Name, sized(d.Spec).ID))
+			h := holding{record: d, dirs: []string{agent.Dir(d.Name, d.Spec.ID), memory}, worth: d.WorthAt(time.Now())}
+			if d.Attempt != nil || agent.State().Orphaned(d) { // so that others go in its place
+				h.worth = ledger.Coming
+			}
+			holdings = append(holdings, h)
+		}
+	})
+	return holdings
+}
+
+// Usage returns how many standbys this node holds a part of, the disk that they take, and how much they may take.
+func (s *Shelf) Usage() (count int, bytes, quota int64) {
+	inv := s.inventory()
+	return len(inv.holdings), inv.bytes() + inv.seconds, inv.quota()
+}
+
+// sizeOf counts what it can find, since files come and go meanwhile.
+func sizeOf(dirs ...string) (bytes int64) {
+	for _, dir := range dirs {
+		_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				if info, err := entry.Info(); err == nil {
+					bytes += info.Size() / max(int64(info.Sys().(*syscall.Stat_t).Nlink), 1) // a checkpoint shares its replica's files
+				}
+			}
+			return nil
+		})
+	}
+	return bytes
+}
