@@ -19,13 +19,10 @@ const (
 	quietFor = 15 * time.Second
 
 	// A daemon that allocates this part of its live heap in a second, as it does while it copies ahead, would spend a fifth of
-	// its time on collections. It gets at least busyRoom between them.
+	// its time on collections. It gets at least busyRoom between them. So does one that is short of cores,
+	// where a collection takes several hundred milliseconds and holds up whatever allocates meanwhile.
 	busyPart = 50
 	busyRoom = 128 << 20
-
-	// So does one whose bulk work has less than this share. A collection takes several hundred milliseconds on a
-	// machine that is short of cores, and holds up whatever allocates meanwhile.
-	calmShare = 64
 
 	trimEvery = 10 * time.Second
 	trimAbove = 32 << 20
@@ -49,7 +46,7 @@ func trimMemory(ctx context.Context, moving func() bool) error {
 		if moving() {
 			moved = time.Now()
 		}
-		if heap[2].Value.Uint64()-allocated > live/busyPart || pace.Share() < calmShare {
+		if heap[2].Value.Uint64()-allocated > live/busyPart || pace.Strained() {
 			busied = time.Now()
 		}
 		was := growth

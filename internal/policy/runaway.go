@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // A Gauge judges how fast a desktop changes its memory, in bytes on the link, from samples of the pages that change.
@@ -13,6 +15,9 @@ type Gauge struct {
 	over  int   // windows in a row in which too much changed
 	least int64 // bytes a second, in any of them
 }
+
+// HarmlessPages returns how many may change in a window and take only half of a link, even if they do not compress.
+func HarmlessPages(rate int64) int { return int(carried(rate, GaugeWindow/2) / page.Size) }
 
 // Sampled notes what the change in one page would take on the link.
 func (g *Gauge) Sampled(cost int) {

@@ -14,7 +14,7 @@ import (
 // copyAhead looks at the desktop, and refreshes the standby if that is due. It returns errReplan if turn ends first, or the next look comes.
 func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	s := t.sender
-	if s.givesWay(time.Now(), t.session == nil && s.mover.rushed()) {
+	if s.putOff.Waits(time.Now(), t.session == nil && s.mover.rushed(), mostPutOff) {
 		return nil
 	}
 	need, due, err := t.look(ctx)
@@ -50,16 +50,6 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	lacking := s.mirror.Lacking()
 	s.noteLag(t.plan.made, lacking.Len())
 	return nil
-}
-
-// givesWay reports whether copying ahead should wait. Moves that are short of cores leave the link idle, and copies that filled it would take those cores.
-func (s *sender) givesWay(now time.Time, rushed bool) bool {
-	if rushed && s.putOff.IsZero() {
-		s.putOff = now
-	} else if !rushed || now.Sub(s.putOff) >= mostPutOff {
-		s.putOff = time.Time{}
-	}
-	return !s.putOff.IsZero()
 }
 
 // look scans the desktop, and plans a round of the pages that the policy chooses.

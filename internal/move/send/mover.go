@@ -124,6 +124,7 @@ func (m *Mover) Arrived(name string, epoch cluster.Epoch, from cluster.Node, lef
 }
 
 // rushed reports whether the node is short of cores or disk while desktops are moving to it or from it.
+// Moves then leave the link idle, and copies ahead that filled it would take their cores.
 func (m *Mover) rushed() bool {
 	m.mu.Lock()
 	receiving := time.Since(m.lastArrival) < arrivalsWithin

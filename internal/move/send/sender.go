@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/chans"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
@@ -38,13 +39,14 @@ type sender struct {
 	route   *session.Route
 	mirror  *source.Mirror
 	created time.Time
-	putOff  time.Time // since when copying ahead has been
+	putOff  pace.Deferral // of copying ahead
 	refresh policy.Refresh
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
 	churn   churnMeter
 
 	checkpoints policy.Checkpoints
+	unindexed   pace.Deferral
 
 	mu       sync.Mutex
 	goal     goal

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -62,13 +63,14 @@ func (m *migration) watch() (stop func()) {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(t.session.Context())
+	g := source.Gauge{Harmless: policy.HarmlessPages(t.capacity())}
+	price := int64(t.plan.perPage[protocol.Memory])
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		var g source.Gauge
 		for began := time.Now(); clock.Sleep(ctx, policy.GaugeWindow) == nil; {
 			if g.Rests(time.Since(began), t.flow.Status()) {
 				g.Restart()
-			} else if err := t.read(ctx, &g); ctx.Err() == nil {
+			} else if err := t.read(ctx, &g, price); ctx.Err() == nil {
 				t.session.Fail(err)
 			}
 		}
@@ -79,8 +81,8 @@ func (m *migration) watch() (stop func()) {
 	}
 }
 
-// read ends one of a gauge's windows.
-func (t *transfer) read(ctx context.Context, g *source.Gauge) error {
+// read ends one of a gauge's windows. A page is taken to cost price until the gauge knows better.
+func (t *transfer) read(ctx context.Context, g *source.Gauge, price int64) error {
 	changed, window, err := g.Measure(ctx, t.sender.source)
 	if err != nil || window == 0 {
 		return err
@@ -88,7 +90,7 @@ func (t *transfer) read(ctx context.Context, g *source.Gauge) error {
 	status, pages := t.flow.Status(), int64(len(changed))
 	path, _ := t.session.Path() // if the stream has broken, so has the session
 	t.sender.tracker.update(func(p *Progress) {
-		p.DirtyRate, p.Freeze = int64(float64(pages*page.Size)/window.Seconds()), policy.FreezeOnceConverged(pages, pages*g.Typical(), path, status)
+		p.DirtyRate, p.Freeze = int64(float64(pages*page.Size)/window.Seconds()), policy.FreezeOnceConverged(pages, pages*cmp.Or(g.Typical(), price), path, status)
 	})
 	if err := g.Judge(pages, window, status.Ceiling); err != nil {
 		return protocol.Refuse("%v", err)

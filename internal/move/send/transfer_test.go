@@ -62,13 +62,3 @@ func TestAWaitForTheLinkBringsAMoveNoNearerToFailing(t *testing.T) {
 	_, giveUp = retries.Move(broke.Add(2*giveUpAfter), policy.Broken, 0)
 	require.True(t, giveUp)
 }
-
-func TestCopyingAheadGivesWayToARushButNotForEver(t *testing.T) {
-	s, began := new(sender), time.Now()
-	require.False(t, s.givesWay(began, false))
-	require.True(t, s.givesWay(began, true))
-	require.True(t, s.givesWay(began.Add(mostPutOff/2), true))
-	require.False(t, s.givesWay(began.Add(mostPutOff), true))
-	require.True(t, s.givesWay(began.Add(mostPutOff+time.Second), true))
-	require.False(t, s.givesWay(began.Add(mostPutOff+2*time.Second), false))
-}

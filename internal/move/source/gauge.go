@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
@@ -17,6 +18,9 @@ const gaugeSamples = 1024 // pages
 // It keeps copies of an even sample of all pages, so each changed page is as likely as any to be costed.
 type Gauge struct {
 	policy.Gauge
+
+	// Harmless is how many pages may change in a window, at whatever cost. No samples are taken until more do.
+	Harmless int
 
 	stride  page.Number
 	samples map[page.Number][]byte
@@ -36,15 +40,17 @@ func (g *Gauge) Measure(ctx context.Context, s *Source) (changed []page.Number, 
 	last, since := g.last, time.Since(g.at)
 	g.last, g.at = now[protocol.Memory], time.Now()
 	if last == nil {
-		return nil, 0, g.sample(ctx, s)
+		since, g.samples = 0, nil
+	} else {
+		changed = slices.Collect(hashtree.Diff(last, g.last))
 	}
-	var hits []page.Number
-	for n := range hashtree.Diff(last, g.last) {
-		if changed = append(changed, n); n%g.stride == 0 {
-			hits = append(hits, n)
-		}
+	switch {
+	case g.samples != nil:
+		err = g.cost(ctx, s, slices.DeleteFunc(slices.Clone(changed), func(n page.Number) bool { return n%g.stride != 0 }))
+	case len(changed) >= g.Harmless:
+		err = g.sample(ctx, s)
 	}
-	return changed, since, g.cost(ctx, s, hits)
+	return changed, since, err
 }
 
 func (g *Gauge) sample(ctx context.Context, s *Source) error {

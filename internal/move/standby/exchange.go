@@ -20,8 +20,9 @@ const (
 	// answerWithin allows for opening a large copy on a busy disk.
 	answerWithin = 20 * time.Second
 
-	mostBranches = 4096 // in one describe
-	mostPages    = 512  // in one read
+	mostBranches = 4096    // in one describe
+	mostPages    = 512     // in one read
+	mostListed   = 1 << 18 // changes, in one contents
 )
 
 // A mark orders the copies of one desktop's memory. A wrong order costs only bytes, since senders compare hashes.
@@ -45,6 +46,10 @@ type (
 	contents struct {
 		Mark mark
 		Root page.Hash
+
+		// Changed, if there are any, are the pages that differ from a copy whose root is Since. Such a copy need not ask.
+		Since   page.Hash
+		Changed []page.Number
 	}
 
 	describe  struct{ Branches []hashtree.Branch }
@@ -93,16 +98,26 @@ func ask[Answer any](conn net.Conn, question any) (answer Answer, err error) {
 // give lets the other end take the copy, which may change meanwhile. It returns the mark that was offered, and the other copy's afterwards.
 func (m *Memory) give(conn net.Conn) (ours, theirs mark, err error) {
 	m.mu.Lock()
-	ours, tree := mark{m.version, m.tree.Len()}, m.tree.Clone()
+	ours, tree, given := mark{m.version, m.tree.Len()}, m.tree.Clone(), m.given
 	m.mu.Unlock()
-	var answer any = contents{ours, tree.Root()}
-	for {
+	offer := contents{Mark: ours, Root: tree.Root()}
+	if given != nil {
+		if changed := slices.Collect(hashtree.Diff(given, tree)); len(changed) <= mostListed {
+			offer.Since, offer.Changed = given.Root(), changed
+		}
+	}
+	for answer := any(offer); ; {
 		if !m.sound() { // so the answer may lack pages that the other copy should keep
 			return ours, theirs, errors.New("the copy has been closed, or cannot be stored")
 		}
 		question, err := ask[any](conn, answer)
 		switch q := question.(type) {
 		case done:
+			if q.Mark == ours {
+				m.mu.Lock()
+				m.given = tree
+				m.mu.Unlock()
+			}
 			return ours, q.Mark, nil
 		case describe:
 			var children []page.Hash
@@ -125,18 +140,11 @@ func (m *Memory) take(conn net.Conn, offer contents, urgent bool) error {
 	if !offer.Mark.after(m.mark()) {
 		return send(conn, done{m.mark()})
 	}
-	ours := m.Tree()
-	descent := hashtree.NewDescent(ours, offer.Root)
-	for branches := descent.Next(mostBranches); len(branches) > 0; branches = descent.Next(mostBranches) {
-		answer, err := ask[described](conn, describe{branches})
-		if err == nil {
-			err = descent.Answer(answer.Children)
-		}
-		if err != nil {
-			return err
-		}
+	lacking, err := offer.lackedBy(m.Tree(), conn)
+	if err != nil {
+		return err
 	}
-	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(descent.Tree(), ours)), mostPages) {
+	for numbers := range slices.Chunk(lacking, mostPages) {
 		if err := m.takePages(conn, numbers, urgent); err != nil {
 			return err
 		}
@@ -149,6 +157,24 @@ func (m *Memory) take(conn net.Conn, offer contents, urgent bool) error {
 	m.mu.Unlock()
 	chans.Signal(m.wake)
 	return send(conn, done{m.mark()})
+}
+
+// lackedBy returns the pages in which a tree differs from what is offered, and asks the giver if need be.
+func (c contents) lackedBy(ours *hashtree.Tree, giver net.Conn) ([]page.Number, error) {
+	if len(c.Changed) > 0 && c.Since == ours.Root() {
+		return c.Changed, nil
+	}
+	descent := hashtree.NewDescent(ours, c.Root)
+	for branches := descent.Next(mostBranches); len(branches) > 0; branches = descent.Next(mostBranches) {
+		answer, err := ask[described](giver, describe{branches})
+		if err == nil {
+			err = descent.Answer(answer.Children)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.Collect(hashtree.Diff(descent.Tree(), ours)), nil
 }
 
 func (m *Memory) takePages(conn net.Conn, numbers []page.Number, urgent bool) error {

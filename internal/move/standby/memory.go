@@ -59,6 +59,7 @@ type Memory struct {
 	mu      sync.RWMutex
 	room    *sync.Cond
 	tree    *hashtree.Tree
+	given   *hashtree.Tree // as another copy last took it, or nil
 	fresh   map[page.Number]cached
 	writing map[page.Number]cached // not changed while the flusher has it
 	changed time.Time

@@ -34,8 +34,8 @@ const (
 	pushBytes     = 64 << 20
 	leastPushWait = 5 * time.Second
 
-	// While bulk work is held to less than a core, moves need what there is. Pushes then wait, but no longer than this.
-	mostPutOff = 30 * time.Second
+	// While desktops have lately had to wait, moves need what cores there are. A push then waits, but no longer than this.
+	mostPutOff = 2 * time.Minute
 
 	// recheckAfter is how soon a leader finds that the heir has lost an unchanged copy, if that did not restart.
 	recheckAfter = time.Hour
@@ -104,14 +104,10 @@ func (s *Shelf) mend(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	places, starts := make(chan struct{}, mostMending), pace.NewGate(mendingWork)
-	for calm := time.Now(); rest(ctx, s.replans); {
-		if pace.Share() >= 1 {
-			calm = time.Now()
-		}
-		putOff := pace.Share() < 1 && time.Since(calm) < mostPutOff
+	for rest(ctx, s.replans) {
 		for _, sl := range s.all() {
 			places <- struct{}{}
-			work := s.workFor(sl.status(), putOff)
+			work := s.workFor(sl)
 			if work == nil || ctx.Err() != nil {
 				<-places
 				continue
@@ -134,8 +130,8 @@ func (s *Shelf) mend(ctx context.Context) {
 }
 
 // workFor returns a copy's next step, or nil.
-func (s *Shelf) workFor(st status, putOff bool) func(context.Context, *slot) error {
-	switch {
+func (s *Shelf) workFor(sl *slot) func(context.Context, *slot) error {
+	switch st := sl.status(); {
 	case st.busy || time.Now().Before(st.retry):
 	case st.duty == leading && !st.gathered:
 		return func(ctx context.Context, sl *slot) error {
@@ -144,8 +140,10 @@ func (s *Shelf) workFor(st status, putOff bool) func(context.Context, *slot) err
 				return ctx.Err()
 			})
 		}
-	case st.duty == leading && st.pushDue() && (!putOff || st.draining):
-		return s.push
+	case st.duty == leading && st.pushDue():
+		if !sl.putOff.Waits(time.Now(), pace.Strained() && !st.draining && !st.awaited, mostPutOff) {
+			return s.push
+		}
 	case st.duty == leaving && st.id != "" && !st.obsolete() && st.host != "":
 		return s.handOver
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -27,6 +28,8 @@ type slot struct {
 	fs   vfs.FS
 	log  *slog.Logger
 	turn chan struct{}
+
+	putOff pace.Deferral // of pushes; it belongs to mend
 
 	mu        sync.Mutex
 	interrupt func() // ends the exchange that holds the turn, if one does
