@@ -52,7 +52,11 @@ func session(ctx context.Context, o options, dir string) error {
 			return err
 		}
 		slog.Info("recording", "activity", o.activity, "length", o.length)
-		if err := record(m.ram, m.disk, m.runUntil, o, dir); err != nil {
+		useMap := func() ([]byte, error) { return m.useMap(dir, int64(o.memory)) }
+		if o.activity != day { // whose ticks are too short to spend a second on each
+			useMap = func() ([]byte, error) { return nil, nil }
+		}
+		if err := record(m.ram, m.disk, m.runUntil, useMap, o, dir); err != nil {
 			return err
 		}
 		if err := m.resume(); err != nil {
@@ -63,7 +67,7 @@ func session(ctx context.Context, o options, dir string) error {
 }
 
 // record writes a trace of ram and disk, which change only while runUntil runs.
-func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.Duration, err error), o options, dir string) (err error) {
+func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.Duration, err error), useMap func() ([]byte, error), o options, dir string) (err error) {
 	last := bytes.Clone(ram)
 	w, err := trace.Create(dir, last, o.compress)
 	if err != nil {
@@ -75,7 +79,22 @@ func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.
 		return err
 	}
 	defer func() { err = errors.Join(err, blocks.Close()) }()
-	if err := recordDisk(blocks, disk, 0); err != nil {
+	lastUses := make([]byte, trace.UseMapPages(len(ram)/page.Size)*page.Size)
+	useSteps, err := trace.CreateUseMap(dir, len(ram)/page.Size, o.compress)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, useSteps.Close()) }()
+	recordOthers := func(age time.Duration) error {
+		uses, err := useMap()
+		if err != nil {
+			return err
+		}
+		uses = append(uses, make([]byte, len(lastUses)-len(uses))...)
+		_, err = recordChanges(useSteps, lastUses, uses, age)
+		return errors.Join(err, recordDisk(blocks, disk, age), useSteps.Flush(), blocks.Flush())
+	}
+	if err := recordOthers(0); err != nil {
 		return err
 	}
 	var steps int
@@ -87,18 +106,25 @@ func record(ram []byte, disk *disk, runUntil func(age time.Duration) (late time.
 			return err
 		}
 		worst = max(worst, late)
-		if err := recordDisk(blocks, disk, age); err != nil {
+		changed, err := recordChanges(w, last, ram, age)
+		if err := errors.Join(err, recordOthers(age), w.Flush()); err != nil {
 			return err
 		}
-		for _, n := range catchUp(last, ram) {
-			if err := w.Write(trace.Step{At: age, Page: n, Content: pageOf(last, n)}); err != nil {
-				return err
-			}
-			steps++
-		}
+		steps += changed
 	}
 	slog.Info("finished recording", "steps", steps, "latest_scan", worst)
 	return nil
+}
+
+// recordChanges writes a step for each page in which now differs from last, makes last equal, and returns how many there were.
+func recordChanges(w *trace.Writer, last, now []byte, age time.Duration) (int, error) {
+	changed := catchUp(last, now)
+	for _, n := range changed {
+		if err := w.Write(trace.Step{At: age, Page: n, Content: pageOf(last, n)}); err != nil {
+			return 0, err
+		}
+	}
+	return len(changed), nil
 }
 
 func recordDisk(w *trace.Writer, disk *disk, age time.Duration) error {

@@ -31,7 +31,7 @@ func TestReplayingARecordingGivesTheLastMemoryAndDisk(t *testing.T) {
 		pageOf(ram, 9)[5]++
 		pageOf(ram, page.Number(age/(10*time.Millisecond)))[0] = 7
 		return 0, nil
-	}, o, dir))
+	}, func() ([]byte, error) { return []byte{0, byte(trace.Program)}, nil }, o, dir))
 
 	recorded, err := trace.Open(dir)
 	require.NoError(t, err)
@@ -48,6 +48,13 @@ func TestReplayingARecordingGivesTheLastMemoryAndDisk(t *testing.T) {
 	}
 	require.Equal(t, []int64{10, 10, 30, 30, 40, 40}, times)
 	require.True(t, bytes.Equal(ram, replayed))
+
+	var uses []byte
+	for s, err := range recorded.UseMapSteps() {
+		require.NoError(t, err)
+		uses = append(uses, s.Content[:3]...)
+	}
+	require.Equal(t, []byte{0, byte(trace.Program), 0}, uses)
 
 	times = nil
 	for s, err := range recorded.DiskSteps() {

@@ -55,8 +55,13 @@ func findSteps(path string) (_ string, err error) {
 }
 
 // DiskSteps is Steps for the blocks of the disk. It yields none for a trace that did not record them.
-func (t *Trace) DiskSteps() iter.Seq2[Step, error] {
-	path, err := findSteps(filepath.Join(filepath.Dir(t.memory), diskFile))
+func (t *Trace) DiskSteps() iter.Seq2[Step, error] { return t.optional(diskFile) }
+
+// UseMapSteps is the same for the use map.
+func (t *Trace) UseMapSteps() iter.Seq2[Step, error] { return t.optional(useFile) }
+
+func (t *Trace) optional(name string) iter.Seq2[Step, error] {
+	path, err := findSteps(filepath.Join(filepath.Dir(t.memory), name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return func(func(Step, error) bool) {}
 	}

@@ -7,8 +7,9 @@
 //	steps.bin  records in time order, little-endian:
 //	           milliseconds since the start u32 | page number u32 | 4096 bytes of new content
 //	disk.bin   optional: the same records for the disk's blocks. Those at time 0 are how it differed from base.raw at the start
+//	uses.bin   optional: the same records for the use map, which starts as zeros and has a byte for each page of memory: its Use
 //
-// steps.bin.zst, one zstd stream, may take the place of steps.bin, and so for disk.bin. Scenarios share this
+// steps.bin.zst, one zstd stream, may take the place of steps.bin, and so for the others. Scenarios share this
 // format with other tools, so it has no header: another format would take another file name.
 package trace
 
@@ -27,11 +28,29 @@ const (
 	memoryFile   = "memory.0"
 	stepsFile    = "steps.bin"
 	diskFile     = "disk.bin"
+	useFile      = "uses.bin"
 	packedSuffix = ".zst"
 
 	headerSize = 8
 	recordSize = headerSize + page.Size
 )
+
+// A Use is what the guest's kernel has a page for.
+type Use byte
+
+// The uses.
+const (
+	Kernel    Use = iota // or unknown
+	Program              // a program's own memory, or memory that programs share
+	FileCache            // part of a file
+	JustFreed            // kept by a processor for its next allocation, and so never reported as free
+	Free                 // Free+k is part of a free block of 2^k pages, for k up to MostOrder
+
+	MostOrder = 10
+)
+
+// UseMapPages returns the length of the use map of a memory of so many pages.
+func UseMapPages(pages int) int { return (pages + page.Size - 1) / page.Size }
 
 // A Step says that a page took new content at some time after the tick before At, and no later than At.
 type Step struct {

@@ -19,7 +19,8 @@ import (
 type Writer struct {
 	file   *os.File
 	out    io.Writer
-	finish func() error // completes out
+	flush  func() error // empties out
+	finish func() error // completes it
 	pages  int
 	last   time.Duration
 	record []byte
@@ -41,6 +42,11 @@ func CreateDisk(dir string, blocks int, compress bool) (*Writer, error) {
 	return createSteps(filepath.Join(dir, diskFile), blocks, compress)
 }
 
+// CreateUseMap starts the steps of the use map of a memory of so many pages, in a trace's folder.
+func CreateUseMap(dir string, pages int, compress bool) (*Writer, error) {
+	return createSteps(filepath.Join(dir, useFile), UseMapPages(pages), compress)
+}
+
 func createSteps(path string, pages int, compress bool) (*Writer, error) {
 	if compress {
 		path += packedSuffix
@@ -52,14 +58,14 @@ func createSteps(path string, pages int, compress bool) (*Writer, error) {
 	w := &Writer{file: file, pages: pages}
 	if !compress {
 		buffer := bufio.NewWriterSize(file, bufferSize)
-		w.out, w.finish = buffer, buffer.Flush
+		w.out, w.flush, w.finish = buffer, buffer.Flush, buffer.Flush
 		return w, nil
 	}
 	encoder, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	w.out, w.finish = encoder, encoder.Close
+	w.out, w.flush, w.finish = encoder, encoder.Flush, encoder.Close
 	return w, nil
 }
 
@@ -75,6 +81,9 @@ func (w *Writer) Write(s Step) error {
 	_, err := w.out.Write(w.record)
 	return err
 }
+
+// Flush lets a reader have the steps so far. With zstd, it then meets an error until the Writer is closed.
+func (w *Writer) Flush() error { return w.flush() }
 
 // Close completes the trace.
 func (w *Writer) Close() error { return errors.Join(w.finish(), w.file.Close()) }
