@@ -1,94 +1,122 @@
-// Refresh keeps a standby of a recorded desktop, and prints as a Markdown table what each way of encoding its refreshes costs.
+// Refresh keeps standbys of a recorded desktop, moves it to each at the end, and prints as a Markdown table what that costs.
 //
-//	go run ./experiments/refresh -trace DIR -every 2m -from 12m
+//	go run ./experiments/refresh -trace DIR -to 2h -habits never,last,idle -levels good,dense
 //
-// A row has the MB of all the refreshes, by volume, and the seconds of CPU to encode them. Every batch of the product's levels is also decoded.
-// It needs about 8 GB of memory.
+// A habit says what is copied ahead: "never" nothing, a time such as 10m all that has changed, "last" what the last release would,
+// and "idle" and "crowded" what the policy does on such a link. The level is the highest for that. The move is always at Good.
+// Sizes are in MB. It needs about 10 GB of memory.
 package main
 
 import (
 	"flag"
 	"fmt"
 	"log"
-	"regexp"
-	"runtime"
+	"math"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/experiments/internal/cpu"
-	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
+)
+
+var (
+	dir        = flag.String("trace", "", "the trace's folder")
+	tick       = flag.Duration("tick", time.Minute, "the time between the recording's scans")
+	from       = flag.Duration("from", 0, "when the desktop leaves its standby behind")
+	to         = flag.Duration("to", 2*time.Hour, "when it moves back")
+	firstVisit = flag.Bool("first-visit", false, "begin with no standby")
+	habits     = flag.String("habits", "never,last,idle,crowded", "ways to copy ahead, separated by commas")
+	levelNames = flag.String("levels", "good", "levels of the codec, separated by commas")
+	freeOrder  = flag.Int("free-order", trace.MostOrder+1, "make zeros of free blocks of at least 2^`N` pages; Linux reports those from 9, and -1 is every free page")
+	byKind     = flag.Bool("kinds", false, "also give the bytes at Good for each kind of page")
+	decode     = flag.Bool("decode", false, "decode each batch too")
+	workers    = flag.Int("workers", 4, "batches encoded at once")
 )
 
 func main() {
 	log.SetFlags(0)
-	var s sender
-	dir := flag.String("trace", "", "the trace's folder")
-	every := flag.Duration("every", 2*time.Minute, "the time between refreshes")
-	from := flag.Duration("from", time.Millisecond, "count only the refreshes after this time; a negative one counts the first visit too")
-	to := flag.Duration("to", 24*time.Hour, "and none after this")
-	only := flag.String("levels", "good|better|best|dense", "a regular expression for the levels to measure")
-	workers := flag.Int("workers", 4, "batches encoded at once")
-	flag.BoolVar(&s.noDiskSplices, "no-disk-splices", false, "take no splices from the disk's overlay")
-	flag.BoolVar(&s.diskDiffs, "disk-diffs", false, "let the sender know the receiver's old version of each block")
-	flag.BoolVar(&s.memoryFirst, "memory-first", false, "send the memory before the disk")
-	flag.Parse()
-	wanted, err := regexp.Compile(*only)
-	if err != nil || *every <= 0 {
-		log.Fatal("-levels must be a regular expression, and -every above zero")
+	var how sender
+	flag.BoolVar(&how.noDiskSplices, "no-disk-splices", false, "take no splices from the disk's overlay")
+	flag.BoolVar(&how.diskDiffs, "disk-diffs", false, "let the sender know the receiver's old version of each block")
+	if flag.Parse(); *tick <= 0 || *workers < 1 || *from >= *to || *freeOrder < -1 || *freeOrder > math.MaxInt8 {
+		log.Fatal("-tick and -workers must be above zero, -from before -to, and -free-order from -1")
 	}
-	var rows []*row
-	for level := range codec.Dense + 1 {
-		if wanted.MatchString(level.String()) {
-			rows = append(rows, &row{level: level})
-		}
-	}
-	err = s.replay(*dir, *every, *to, func(at time.Duration, batches []*batch) error {
-		var g errgroup.Group
-		g.SetLimit(max(*workers, 1))
-		for _, b := range batches {
-			for _, r := range rows {
-				if at > *from {
-					g.Go(func() error { return r.add(b) })
-				}
-			}
-		}
-		return g.Wait()
-	})
-	if err != nil {
+	if err := run(how); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf("| Level | Disk | Memory | Both | CPU to encode |\n|%s\n", strings.Repeat("---|", 5))
-	for _, r := range rows {
-		disk, memory := float64(r.bytes[codec.Disk])/1e6, float64(r.bytes[codec.Memory])/1e6
-		fmt.Printf("| %v | %.1f | %.1f | %.1f | %.1f |\n", r.level, disk, memory, disk+memory, r.took.Seconds())
+}
+
+// A day is one standby, kept by one habit.
+type day struct {
+	*standby
+	name      string
+	habit     habit
+	refreshes int
+	ahead     []*tally // for each level
+	move      tally
+}
+
+func run(how sender) error {
+	d, err := openDesktop(*dir, trace.Use(int(trace.Free)+*freeOrder))
+	if err != nil {
+		return err
+	}
+	if _, err := d.advance(*from); err != nil {
+		return err
+	}
+	var days []*day
+	for name := range strings.SplitSeq(*habits, ",") {
+		y := &day{standby: newStandby(d, how, *firstVisit), name: name, move: tally{level: codec.Good}}
+		if y.habit, err = habitOf(name, y.standby, *to-*from); err != nil {
+			return err
+		}
+		if y.ahead, err = talliesOf(*levelNames); err != nil {
+			return err
+		}
+		days = append(days, y)
+	}
+	var encoders errgroup.Group
+	encoders.SetLimit(*workers)
+	for at := *from + *tick; at <= *to; at += *tick {
+		if more, err := d.advance(at); err != nil {
+			return err
+		} else if !more && at+*tick <= *to {
+			return fmt.Errorf("the recording ends by %v", at)
+		}
+		for _, y := range days {
+			if at+*tick <= *to {
+				y.copyAhead(at-*from, &encoders)
+			} else {
+				y.send(refresh{y.lacking(), codec.Good}, []*tally{&y.move}, &encoders)
+			}
+		}
+	}
+	if err := encoders.Wait(); err != nil {
+		return err
+	}
+	report(days)
+	return nil
+}
+
+func (y *day) copyAhead(at time.Duration, encoders *errgroup.Group) {
+	rounds := y.habit(at)
+	y.refreshes += min(len(rounds), 1)
+	for _, r := range rounds {
+		y.send(r, y.ahead, encoders)
 	}
 }
 
-type row struct {
-	level codec.Level
-
-	mu    sync.Mutex
-	bytes [codec.Memory + 1]int
-	took  time.Duration
-}
-
-func (r *row) add(b *batch) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	level, began := r.level, cpu.Time()
-	if level == codec.Dense && !codec.Repays(b.pages) {
-		level = codec.Better
+func (y *day) send(r refresh, tallies []*tally, encoders *errgroup.Group) {
+	for _, b := range y.round(r.todo) {
+		for _, t := range tallies {
+			encoders.Go(func() error { return t.add(b, r.most) })
+		}
+		if *byKind {
+			for k, part := range y.of.sortByKind(b) {
+				encoders.Go(func() error { tallies[0].addKind(k, part); return nil })
+			}
+		}
 	}
-	data := codec.Encode(nil, b.pages, level)
-	took := cpu.Time() - began
-	decoded, err := codec.Decode(data, int(b.pages[len(b.pages)-1].Number)+1, b)
-	page.Return(decoded.Content)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.bytes[b.volume], r.took = r.bytes[b.volume]+len(data), r.took+took
-	return err
 }

@@ -1,25 +1,19 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
-	"iter"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"time"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-var zeros = make([]byte, page.Size)
+// order is that in which a round sends the volumes.
+var order = []codec.Source{codec.Disk, codec.Memory}
+
+// pages lists some pages of each volume.
+type pages [codec.Memory + 1][]page.Number
 
 // A batch is what a sender would give the codec, with all that the receiver would read to decode it.
 type batch struct {
@@ -39,147 +33,134 @@ func (b *batch) Old(n page.Number, dst []byte) error {
 	return b.Read(codec.Ref{Source: b.volume, Number: n}, dst)
 }
 
-// A standby follows a recorded desktop. Pages are replaced and never changed, so batches can share them.
+// A standby is a copy of a desktop, and what its sender knows of it.
 type standby struct {
-	image []byte
+	of *desktop
 	sender
-	held    map[codec.Ref][]byte // where it differs from zeros and the image
-	lacking map[codec.Ref][]byte
-	where   map[uint64]codec.Ref // by a hash that is only good enough for an experiment; checked before use
-	index   *codec.Index
+	held  volumes
+	where map[page.Hash]codec.Ref // checked before use
+	index *codec.Index            // from the first round
 }
 
 // A sender's fields are the ways in which it differs from the product's.
-type sender struct{ noDiskSplices, diskDiffs, memoryFirst bool }
+type sender struct{ noDiskSplices, diskDiffs bool }
 
-// replay calls use with the batches of a first visit at the trace's start, and then with those of a refresh after each interval.
-func (how sender) replay(dir string, every, until time.Duration, use func(at time.Duration, batches []*batch) error) error {
-	t, err := trace.Open(dir)
-	if err != nil {
-		return err
-	}
-	s, err := newStandby(filepath.Join(dir, trace.BaseFile), t.Pages())
-	if err != nil {
-		return err
-	}
-	s.sender = how
-	followers := []func(time.Duration) (bool, error){s.follow(codec.Memory, t.Memory()), s.follow(codec.Disk, t.DiskSteps()), s.follow(codec.Memory, t.Steps(0))}
-	for at, more := time.Duration(0), true; more && at <= until; at += every {
-		for _, follow := range followers {
-			if more, err = follow(at); err != nil {
-				return err
+// newStandby returns the one that a desktop leaves behind, or else that of a site which has only the image.
+func newStandby(d *desktop, how sender, firstVisit bool) *standby {
+	s := &standby{of: d, sender: how, where: map[page.Hash]codec.Ref{}}
+	s.held[codec.Base], s.held[codec.Disk] = d.image, slices.Clone(d.image)
+	s.held[codec.Memory] = slices.Repeat([]*version{zeros}, len(d.volumes[codec.Memory]))
+	for volume, numbers := range s.lacking() {
+		for _, n := range numbers {
+			if !firstVisit {
+				s.set(codec.Ref{Source: codec.Source(volume), Number: n}, d.volumes[volume][n])
 			}
 		}
-		if err := use(at, s.refresh()); err != nil {
-			return err
-		}
 	}
-	return nil
+	return s
 }
 
-func newStandby(image string, pages int) (*standby, error) {
-	file, err := os.Open(image)
-	if err != nil {
-		return nil, err
+func (s *standby) at(ref codec.Ref) *version { return s.held[ref.Source][ref.Number] }
+
+func (s *standby) set(ref codec.Ref, v *version) {
+	if old := s.at(ref).hash; s.where[old] == ref {
+		delete(s.where, old)
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
+	if _, known := s.where[v.hash]; !known {
+		s.where[v.hash] = ref
 	}
-	s := &standby{held: map[codec.Ref][]byte{}, lacking: map[codec.Ref][]byte{}, where: map[uint64]codec.Ref{}, index: codec.NewIndex(pages)}
-	if s.image, err = unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED); err != nil {
-		return nil, fmt.Errorf("map %s: %w", image, err)
-	}
-	for n := range len(s.image) / page.Size {
-		s.where[xxh3.Hash(page.At(s.image, n))] = codec.Ref{Source: codec.Base, Number: page.Number(n)}
-	}
-	return s, nil
+	s.held[ref.Source][ref.Number] = v
 }
 
-// follow returns what takes a volume's steps up to a time, and reports whether there are more.
-func (s *standby) follow(volume codec.Source, steps iter.Seq2[trace.Step, error]) func(time.Duration) (bool, error) {
-	next, _ := iter.Pull2(steps) // which ends with the program
-	step, err, more := next()
-	return func(until time.Duration) (bool, error) {
-		for ; more && err == nil && step.At <= until; step, err, more = next() {
-			s.lacking[codec.Ref{Source: volume, Number: step.Page}] = bytes.Clone(step.Content)
-		}
-		return more, err
+func (s *standby) find(h page.Hash) codec.Ref {
+	if n, ok := s.of.based[h]; ok {
+		return codec.Ref{Source: codec.Base, Number: n}
 	}
+	return s.where[h]
 }
 
-func (s *standby) at(ref codec.Ref) []byte {
-	if content, ok := s.held[ref]; ok {
-		return content
+func (s *standby) lacking() (lacking pages) {
+	for _, volume := range order {
+		lacking[volume] = differing(s.of.volumes[volume], s.held[volume])
 	}
-	if ref.Source == codec.Memory {
-		return zeros
-	}
-	return page.At(s.image, int(ref.Number))
+	return lacking
 }
 
-// refresh does what a sender's long round does, but for holding the hot pages back.
-func (s *standby) refresh() (batches []*batch) {
-	maps.DeleteFunc(s.lacking, func(ref codec.Ref, content []byte) bool { return bytes.Equal(content, s.at(ref)) })
-	lacking := map[codec.Source][]page.Number{}
-	for ref, content := range s.lacking {
-		lacking[ref.Source] = append(lacking[ref.Source], ref.Number)
-		if same := s.find(content); ref.Source == codec.Memory && same.Source == codec.Base {
-			s.index.Add(same, codec.AnchorsOf(content))
-		}
-	}
-	order := []codec.Source{codec.Disk, codec.Memory}
-	if s.memoryFirst {
-		slices.Reverse(order)
+// round does what a sender's long round does.
+func (s *standby) round(todo pages) (batches []*batch) {
+	if s.index == nil {
+		s.fillIndex()
 	}
 	for _, volume := range order {
-		slices.Sort(lacking[volume])
-		for numbers := range slices.Chunk(lacking[volume], policy.MostBatch) {
+		for numbers := range slices.Chunk(todo[volume], policy.MostBatch) {
 			batches = append(batches, s.take(volume, numbers))
 		}
 	}
-	clear(s.lacking)
 	return batches
 }
 
-func (s *standby) find(content []byte) codec.Ref {
-	if ref, ok := s.where[xxh3.Hash(content)]; ok && bytes.Equal(s.at(ref), content) {
-		return ref
+func (s *standby) fillIndex() {
+	s.index = codec.NewIndex(len(s.held[codec.Memory]))
+	for n, v := range s.of.volumes[codec.Memory] {
+		ref := codec.Ref{Source: codec.Memory, Number: page.Number(n)}
+		if same := s.find(v.hash); same.Source == codec.Base {
+			ref = same
+		}
+		if v != zeros && s.at(ref).hash == v.hash {
+			s.index.Add(ref, codec.AnchorsOf(v.content))
+		}
 	}
-	return codec.Ref{}
 }
 
-func (s *standby) take(volume codec.Source, numbers []page.Number) *batch {
+// pack describes pages by what the standby holds, without splices.
+func (s *standby) pack(volume codec.Source, numbers []page.Number) *batch {
 	b := &batch{volume: volume, held: map[codec.Ref][]byte{}}
-	read := func(ref codec.Ref) []byte {
-		b.held[ref] = s.at(ref)
-		return b.held[ref]
-	}
-	anchors := make([]codec.Anchors, len(numbers))
-	for i, n := range numbers {
-		ref := codec.Ref{Source: volume, Number: n}
-		p := codec.Page{Number: n, Hash: page.Sum(s.lacking[ref]), Content: s.lacking[ref]}
-		if p.Hash != page.Zero {
-			if p.Same = s.find(p.Content); p.HasContent() {
-				if _, own := s.held[ref]; volume == codec.Memory || s.diskDiffs || !own || page.IsZero(s.at(ref)) {
-					p.Old = read(ref)
-				}
-				anchors[i] = s.index.Match(&p, func(ref codec.Ref, dst []byte) bool { return copy(dst, read(ref)) > 0 })
-			} else {
-				read(p.Same)
-			}
+	for _, n := range numbers {
+		ref, v := codec.Ref{Source: volume, Number: n}, s.of.volumes[volume][n]
+		p := codec.Page{Number: n, Hash: v.hash, Content: v.content}
+		if v != zeros {
+			p.Same = s.find(v.hash)
+		}
+		switch old := s.at(ref); {
+		case p.Same.Source != codec.None:
+			b.held[p.Same] = s.at(p.Same).content
+		case volume == codec.Memory || s.diskDiffs || old == zeros || s.find(old.hash).Source == codec.Base:
+			p.Old, b.held[ref] = old.content, old.content
 		}
 		b.pages = append(b.pages, p)
 	}
-	for i, p := range b.pages {
-		ref := codec.Ref{Source: volume, Number: p.Number}
-		if s.held[ref] = p.Content; p.Same.Source != codec.Base {
-			s.where[xxh3.Hash(p.Content)] = ref
+	return b
+}
+
+// take packs pages with splices, and from then on counts them as the standby's.
+func (s *standby) take(volume codec.Source, numbers []page.Number) *batch {
+	b := s.pack(volume, numbers)
+	read := func(ref codec.Ref, dst []byte) bool {
+		v := s.at(ref)
+		b.held[ref] = v.content
+		copy(dst, v.content)
+		return ref.Source != codec.Disk || v.hash == s.of.volumes[codec.Disk][ref.Number].hash // a sender keeps no old blocks
+	}
+	anchors := make([]codec.Anchors, len(numbers))
+	for i := range b.pages {
+		if b.pages[i].HasContent() {
+			anchors[i] = s.index.Match(&b.pages[i], read)
 		}
-		if volume == codec.Memory || !s.noDiskSplices {
+	}
+	for i, n := range numbers {
+		ref := codec.Ref{Source: volume, Number: n}
+		if s.set(ref, s.of.volumes[volume][n]); volume == codec.Memory || !s.noDiskSplices {
 			s.index.Add(ref, anchors[i])
 		}
 	}
 	return b
+}
+
+// price returns what the pages take on the link, from a sample as a sender's is.
+func (s *standby) price(volume codec.Source, numbers []page.Number) int64 {
+	sample := make([]page.Number, policy.Samples(len(numbers)))
+	for i := range sample {
+		sample[i] = numbers[(2*i+1)*len(numbers)/(2*len(sample))]
+	}
+	return int64(len(codec.Encode(nil, s.pack(volume, sample).pages, codec.Fast)) * len(numbers) / max(len(sample), 1))
 }
