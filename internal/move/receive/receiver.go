@@ -45,7 +45,7 @@ func Listen(cfg move.Config, arrivals func(name string, epoch cluster.Epoch, fro
 	r := &Receiver{Config: cfg, arrivals: arrivals, feeds: make(chan struct{}, maxFeeds), active: map[string]*intake{}}
 	r.preloads = preload.NewCache(cfg)
 	cfg.Transport.Handle(protocol.Service, func(ctx context.Context, from cluster.Node, conn *wan.Conn) {
-		for r.serve(ctx, from, conn) == nil { //nolint:revive // one session after another
+		for r.serve(ctx, from, conn) == nil && conn.Rest() == nil { //nolint:revive // one session after another
 		}
 	})
 	return r
@@ -77,6 +77,9 @@ func (r *Receiver) serve(ctx context.Context, from cluster.Node, conn *wan.Conn)
 		h = p.Hello
 	} else if !ok {
 		return protocol.Unexpected(frame, err)
+	}
+	if err := conn.Wake(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

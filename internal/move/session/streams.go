@@ -43,7 +43,7 @@ func NewStreams(cfg move.Config) *Streams {
 func (p *Streams) get(ctx context.Context, to cluster.Node) (*stream, error) {
 	uplink := p.cfg.Link.Settings().Rate
 	for s := p.take(to, nil); s != nil; s = p.take(to, nil) {
-		if _, err := s.Stats(); err == nil && s.uplink == uplink {
+		if s.Wake() == nil && s.uplink == uplink {
 			return s, nil
 		}
 		s.Close()
@@ -80,7 +80,7 @@ func (p *Streams) take(to cluster.Node, s *stream) *stream {
 func (p *Streams) put(s *stream) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.idle[s.to]) == maxIdle {
+	if len(p.idle[s.to]) == maxIdle || s.Rest() != nil {
 		s.Close()
 		return
 	}

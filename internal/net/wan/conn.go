@@ -32,6 +32,7 @@ type Conn struct {
 	cancel   context.CancelCauseFunc
 	peer     atomic.Pointer[cluster.Node] // once it has proved itself
 	version  int
+	resting  atomic.Bool
 }
 
 // Stats is the kernel's view of what a connection has sent. Bytes include TLS's framing.
@@ -79,6 +80,8 @@ func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
 		bothWaiting := info.Snd_wnd == 0 && info.Rcv_wnd == 0 && info.Probes == 0
 		if info.Segs_in != segments || bothWaiting {
 			segments, heard = info.Segs_in, time.Now()
+		} else if c.resting.Load() {
+			heard = time.Now().Add(-silence / 2)
 		} else if time.Since(heard) >= silence {
 			c.abort(ErrSilent)
 		}
