@@ -65,7 +65,8 @@ func crowded(perCore float64) bool {
 }
 
 // Idle reports whether half of the cores have nothing to do, so that work which could be left undone costs nobody anything.
-func Idle() bool { return !crowded(0.5) }
+// Tests that share a machine replace it.
+var Idle = func() bool { return !crowded(0.5) }
 
 func (g *gauge) count() {
 	text, _ := os.ReadFile("/proc/loadavg")

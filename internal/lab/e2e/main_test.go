@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/cli"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
@@ -43,6 +44,9 @@ func runHookedNode(ctx context.Context, settings, steps string) error {
 	}
 	if os.Getenv(briskVariable) != "" {
 		cfg.ScrubEvery, cfg.CollectAfter = config.Duration(briskly), config.Duration(briskly)
+	}
+	if os.Getenv(idleVariable) != "" {
+		parallel.Idle = func() bool { return true }
 	}
 	hook, err := dialSteps(steps, cfg.Name)
 	if err != nil {

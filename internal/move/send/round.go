@@ -125,6 +125,7 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 	t.loading = t.loading || load
 	send := t.session.Send
 	if round.Dense && codec.Repays(parcel.Pages()) {
+		s.log.Debug("a batch is dense", "pages", len(own))
 		send, effort = t.session.SendSlow, policy.Dense
 	}
 	return send(func(seq uint64) []byte {
