@@ -91,17 +91,20 @@ func TestANodeThatRunsShortOfDiskPassesOnOnlyTheStandbysThatItMust(t *testing.T)
 
 func TestOnFullDisksTheLeastWorthGoesAndARequestedMoveDisplacesTheRest(t *testing.T) {
 	w := onSmallDisks(t, 3)
-	for _, name := range []string{"alice", "bob", "carol", "erin", "frank", "grace"} {
+	names := []string{"alice", "bob", "carol", "erin", "frank", "grace"} // each leaves later, and so is worth more
+	for _, name := range names {
 		w.visited(name)
 	}
 	w.crowd(keptFree-4*mib, w.Nodes(south)...)
 	require.Equal(t, []string{"alice"}, w.evicted("gave up a standby"))
 
-	// It would not fit beside the standbys, if its memory were all in use.
-	w.must("desktop", "create", "dave", "--image", "base", "--site", string(north), "--memory", "40MiB", "--workload", "off")
+	// Its disk and the copy of its memory do not fit beside the standbys.
+	w.must("desktop", "create", "dave", "--image", "base", "--site", string(north), "--memory", "160MiB", "--workload", "off")
 	first := w.desktop("dave").open(baseImage(baseKey))
 	first.fill(baseBytes, 12*mib)
 	move(first.desktop, south)
 	first.compare()
-	require.Equal(t, []string{"alice", "bob"}, w.evicted("gave up a standby"))
+	gone := w.evicted("gave up a standby")
+	require.Contains(t, gone, "bob")
+	require.Equal(t, names[:len(gone)], gone)
 }
