@@ -36,6 +36,17 @@ func Append(dst []byte, v any) []byte {
 // Decode fills v from data, which it does not keep.
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
+// DecodeArray fills the values that the fields point to from an array, such as Append makes of the same pointers.
+// Fields beyond the array's end are left alone, and so are elements beyond the last field.
+func DecodeArray(data []byte, fields []any) error {
+	var elements []cbor.RawMessage
+	err := Decode(data, &elements)
+	for i := 0; err == nil && i < min(len(elements), len(fields)); i++ {
+		err = Decode(elements[i], fields[i])
+	}
+	return err
+}
+
 // A Union encodes any of a fixed set of struct types as one byte for its kind, then its fields.
 type Union struct {
 	types map[byte]reflect.Type

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
+	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -20,7 +21,7 @@ func newTransfer(t *testing.T) *transfer {
 	links := map[cluster.Node]*uplink.Link{}
 	for _, self := range []cluster.Node{"a/1", "b/1"} {
 		links[self] = uplink.New(uplink.Config{
-			Self: self,
+			Self: self, Version: func(cluster.Node) int { return wan.Version },
 			Send: func(to cluster.Node, payload []byte) { links[to].Receive(self, payload) },
 			Site: func() (cluster.Node, policy.Uplink) {
 				return self, policy.Uplink{Rate: 100 * policy.Mbit, OnTime: time.Hour}

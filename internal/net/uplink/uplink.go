@@ -15,7 +15,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -28,14 +27,15 @@ const planRests = 4
 // mostUnanswered is how many demands a second a node sends for flows that have not heard from both their schedulers.
 const mostUnanswered = 400
 
-var messages = wire.NewUnion(map[byte]any{1: policy.Demand{}, 2: policy.Grant{}})
-
 // Config says what a Link works with. Its functions are called from any goroutine.
 type Config struct {
 	Self cluster.Node
 
 	// Send carries a datagram to another node's Receive, or loses it.
 	Send func(to cluster.Node, payload []byte)
+
+	// Version returns that of the protocol in which to send a node messages.
+	Version func(to cluster.Node) int
 
 	// Site returns the node that schedules this site's uplink, if one is known, and what the operator has said about the uplink.
 	Site func() (scheduler cluster.Node, _ policy.Uplink)
@@ -70,7 +70,7 @@ func (l *Link) Settings() policy.Uplink {
 
 // Receive takes a datagram that another node's Link sent.
 func (l *Link) Receive(from cluster.Node, payload []byte) {
-	if msg, err := messages.Decode(payload); err == nil {
+	if msg, err := decode(payload); err == nil {
 		l.receive(from, msg)
 	}
 }
@@ -79,7 +79,7 @@ func (l *Link) send(to cluster.Node, msg any) {
 	if to == l.cfg.Self {
 		l.receive(to, msg)
 	} else if to != "" {
-		l.cfg.Send(to, messages.Append(nil, msg))
+		l.cfg.Send(to, encode(msg, l.cfg.Version(to)))
 	}
 }
 
