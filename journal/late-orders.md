@@ -38,6 +38,21 @@ refuse different orders. `Accept` drops them on every node.
 A record kept 12 moves, so the thirteenth request pushed out one whose caller had yet to watch it. The site's events have the outcome, but only as text, and at a site that the desktop may have left.
 A record now also keeps every move that ended in the last minute, and refuses the 257th, so that no request is taken that could not be answered.
 
+## Orders for sites, nodes, images and names
+
+The first version bound only desktops' orders. Then the audit saw a pause come back after its resume, and the stopgap for that, a list of pauses already obeyed, helped only a second copy of an answered order.
+The same marks and the same two comparisons now serve a site's settings. The revision of a site is its ledger's index, read after a barrier, so there is no counter to keep.
+
+| Hard case | Options | Chosen |
+|---|---|---|
+| A pause for a site that cannot be reached has nothing to see | Refuse it, which takes away the pause that an operator needs most. Or rank every pause by clocks, as before | Clocks decide only if one of the two senders could not reach the site. The order that another site passes on goes through the same code. The look costs a pause at most a second |
+| A late `create`, after the name was used and erased at another site | A mark at the creating site misses it, since that site never hears. A check before proposing leaves the ledger's queue open. A new field in the claim that goes to the registrar changes a message | The sender reads the name's epoch at its registrar, and the creating site gives back a grant that is later than expected. The price is that a create now fails while the registrar is cut off, where it used to wait in the ledger |
+| A late revocation of all a user's tokens | Refusing it would leave a stolen token alive | It ends what had been issued when its sender looked. A prompt one still ends everything, so that a wrong clock cannot spare a token |
+| A late push, after the source was imported again | Checking only the targets would push an image that nobody chose | The source is checked as well |
+| Marks of images that come and go | One for each name grows with every `desktop import` | 256 are kept, and the newest that was dropped stands in for the rest |
+
+The roster is no ledger, but its entries have times that only rise, and those serve for `readdress` and `operator revoke`. The last step of `node remove` checks that the removal still stands.
+
 ## Left out
 
-A late `CreateDesktop` still creates its desktop if the name is free, which harms none. Orders for sites and images (drains, `site uplink`, `image remove`) are not bound.
+A late `token issue` or `operator add` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.

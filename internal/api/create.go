@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -79,7 +77,15 @@ func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRe
 	if err := s.errIfRecoverable(ctx, name); err != nil {
 		return err
 	}
-	if err := s.apply(ctx, ledger.Create{Name: name, Spec: spec}, name); err != nil {
+	order := ledger.Create{Name: name, Spec: spec}
+	if key, seen, err := seenDesktop(q); err != nil {
+		return err
+	} else if seen != nil && key != name {
+		return errNoRevision(q.GetSeen())
+	} else if seen != nil {
+		order.Expected = cluster.Epoch(seen.Revision) + 1
+	}
+	if err := s.apply(ctx, order, name); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -100,7 +106,7 @@ func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRe
 		case d.Spec.ID != id:
 			return false, fmt.Errorf("desktop %s %w", name, ledger.ErrExists)
 		case d.Presence == ledger.Deleted:
-			return false, errorf(connect.CodeFailedPrecondition, "this request has already created desktop %s, which has since been deleted", name)
+			return false, fmt.Errorf("the name %s %w: its desktop has been erased, and only a new order creates another", name, ledger.ErrOvertaken)
 		}
 		return true, nil
 	})

@@ -58,11 +58,12 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := callerOf(ctx).Name
-	if err := checkName("operator", q.GetOperator()); err != nil {
+	given, err := givenAt(q)
+	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	}
 	return atSigner(ctx, s, "", peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
-		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by)
+		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by, given)
 		if err != nil {
 			return nil, err
 		}

@@ -90,7 +90,7 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 
 // erase applies a command that ends a desktop, and returns the copies that are still left after a while.
 // The site goes on telling a registrar that is cut off, and the name is taken until then.
-func (s *server) erase(ctx context.Context, q client.Order, d *ledger.Desktop, c ledger.Command) (waiting *apiv1.Erasure, _ error) {
+func (s *server) erase(ctx context.Context, q client.DesktopOrder, d *ledger.Desktop, c ledger.Command) (waiting *apiv1.Erasure, _ error) {
 	name, id := d.Name, d.Spec.ID
 	if err := s.change(ctx, q, c); err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 	if err := errIfAnother(q, v.Desktop); err != nil {
 		return err
 	}
-	if _, seen, _ := parseRevision(q); v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
+	if _, seen, _ := seenDesktop(q); v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)

@@ -38,7 +38,7 @@ func (s *server) StartDrain(ctx context.Context, q *apiv1.StartDrainRequest) (*a
 			return nil, err
 		}
 	}
-	if err := s.apply(ctx, order, q.GetTarget()); err != nil {
+	if err := s.set(ctx, q, order, q.GetTarget()); err != nil {
 		return nil, err
 	}
 	drains, err := s.drains(ctx)
@@ -93,7 +93,7 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.EndDrain, q)
 	}
-	return &apiv1.EndDrainResponse{}, s.apply(ctx, ledger.EndDrain{Node: node}, q.GetTarget())
+	return &apiv1.EndDrainResponse{}, s.set(ctx, q, ledger.EndDrain{Node: node}, q.GetTarget())
 }
 
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {

@@ -43,7 +43,6 @@ var codes = []struct {
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
-	{ledger.ErrOvertaken, connect.CodeFailedPrecondition},
 	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
 	{ledger.ErrTooManyTokens, connect.CodeResourceExhausted},
 	{roster.ErrBadToken, connect.CodeUnauthenticated},
@@ -85,6 +84,9 @@ func coded(err error) error {
 	}
 	if limit, ok := errors.AsType[*ledger.LimitError](err); ok {
 		return detailed(connect.CodeResourceExhausted, err, durationpb.New(limit.Wait))
+	}
+	if errors.Is(err, ledger.ErrOvertaken) || errors.Is(err, roster.ErrChanged) {
+		return detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
 	}
 	if errors.Is(err, site.ErrUnreachable) {
 		return detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent))

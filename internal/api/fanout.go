@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -67,12 +68,21 @@ func gather[Name ~string, T any](ctx context.Context, sites []Name, within time.
 
 // collect joins the lists of the sites that answer, and names those that do not.
 func collect[T any](ctx context.Context, sites []cluster.Site, ask func(context.Context, cluster.Site) ([]T, error)) (all []T, unreachable []string) {
+	all, unreachable, _ = collectOrder(ctx, sites, ask)
+	return all, unreachable
+}
+
+// collectOrder is collect for an order. If a site refuses that as late, it also returns the refusal.
+func collectOrder[T any](ctx context.Context, sites []cluster.Site, ask func(context.Context, cluster.Site) ([]T, error),
+) (all []T, unreachable []string, late error) {
 	for i, r := range gather(ctx, sites, answerWithin, ask) {
-		if all = append(all, r.value...); r.err != nil {
+		if all = append(all, r.value...); client.Overtaken(coded(r.err)) {
+			late = r.err
+		} else if r.err != nil {
 			unreachable = append(unreachable, string(sites[i]))
 		}
 	}
-	return all, unreachable
+	return all, unreachable, late
 }
 
 // list is collect for a list that this node makes itself for its own site.

@@ -50,6 +50,7 @@ var rights = map[string]right{
 	MetricsPath: {role: pki.Viewer, anytime: true},
 
 	apiv1.DriftdeskServiceStatusProcedure:           {role: pki.Viewer, anytime: true},
+	apiv1.DriftdeskServiceGetRevisionProcedure:      {role: pki.Helpdesk, anytime: true},
 	apiv1.DriftdeskServiceListImagesProcedure:       {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDesktopsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDeletedProcedure:      {role: pki.Viewer},

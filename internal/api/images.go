@@ -92,7 +92,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	}
 	image := ledger.Image{Layers: layers, Size: stack.Size()}
 	if !fetch {
-		err = s.apply(ctx, ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName())
+		err = s.set(ctx, q, ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName())
 	}
 	return &apiv1.StackImageResponse{Image: describeImage(q.GetName(), site, image)}, err
 }

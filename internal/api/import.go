@@ -38,6 +38,9 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if size == 0 || size > maxDisk {
 		return nil, invalid("an image has 1 to %d bytes, not %d", maxDisk, size)
 	}
+	if err := s.bind(ctx, header); err != nil {
+		return nil, err
+	}
 	if err := s.checkNewImage(ctx, name); err != nil {
 		return nil, err
 	}
@@ -59,10 +62,10 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 		return nil, fmt.Errorf("store the layer on %s: %w", s.self, err)
 	}
 	defer s.Depot.Hold(stack.Layers...)()
-	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers)}); err != nil {
+	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
 		return nil, err
 	}
-	err = s.apply(ctx, ledger.NameImage{Name: name, Image: stack}, name)
+	err = s.set(ctx, header, ledger.NameImage{Name: name, Image: stack}, name)
 	return &apiv1.ImportImageResponse{Image: describeImage(name, s.self.Site(), stack)}, err
 }
 

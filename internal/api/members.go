@@ -122,8 +122,12 @@ func (s *server) ReaddressNode(ctx context.Context, q *apiv1.ReaddressNodeReques
 	if err := roster.CheckContact(c); err != nil {
 		return nil, invalid("%w", err)
 	}
+	given, err := givenAt(q)
+	if err != nil {
+		return nil, err
+	}
 	return atSigner(ctx, s, "", peer.ReaddressNode, q, func(signer roster.Signer) (*apiv1.ReaddressNodeResponse, error) {
-		if err := signer.Readdress(c, by); err != nil {
+		if err := signer.Readdress(c, by, given); err != nil {
 			return nil, err
 		}
 		s.Log.Info("an operator changed a node's addresses", "operator", by, "node", c.Node, "address", c.Address, "api", c.API)
@@ -143,6 +147,11 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is the last node of its site: run 'driftdesk site declare-lost %s' first", node, node.Site())
 	}
 	return atSigner(ctx, s, node, peer.ExpelNode, q, func(signer roster.Signer) (*apiv1.ExpelNodeResponse, error) {
+		if q.GetOnlyIfEmptied() && !s.Members.View().Removed(node) {
+			if err := s.errIfNotEmptied(ctx, node); err != nil {
+				return nil, err
+			}
+		}
 		if err := signer.Expel(node, by); err != nil {
 			return nil, err
 		}
@@ -150,6 +159,22 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 		s.note(ctx, "node.expel", string(node), "")
 		return new(apiv1.ExpelNodeResponse), nil
 	})
+}
+
+// errIfNotEmptied refuses the last step of a removal that has been taken back.
+func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
+	answer, err := s.ListDrains(ctx, &apiv1.ListDrainsRequest{Site: string(node.Site())})
+	if err != nil {
+		return err
+	} else if len(answer.GetUnreachableSites()) > 0 {
+		return noQuorum(node.Site())
+	}
+	for _, d := range answer.GetDrains() {
+		if d.GetTarget() == string(node) && d.GetRemoving() && d.GetDesktops()+d.GetReplicas() == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)
 }
 
 func (s *server) siteLost(site cluster.Site) (lost bool) {

@@ -31,7 +31,8 @@ func (s *server) note(ctx context.Context, action, subject, detail string) {
 
 var camelWord = regexp.MustCompile(`[A-Z][^A-Z]*`)
 
-// describeOrder names any command. One that has no words of its own here goes by its type: ScrubLayer is layer.scrub.
+// describeOrder names any command. The ledger takes two orders with the same words for repeats.
+// One that has no words of its own here goes by its type: ScrubLayer is layer.scrub.
 func describeOrder(c ledger.Command) ledger.Event {
 	event := func(action, detail string) ledger.Event { return ledger.Event{Action: action, Detail: detail} }
 	switch c := c.(type) {
@@ -62,12 +63,15 @@ func describeOrder(c ledger.Command) ledger.Event {
 	case ledger.Prepare:
 		return event("move.prepare", "to "+string(c.Site))
 	case ledger.SetPause:
-		return event(either(c.Pause.On, "moves.pause", "moves.resume"), c.Pause.Reason)
+		return c.Pause.Event()
 	case ledger.AddToken:
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
 	case ledger.Revoke:
 		return event("token.revoke", "")
 	case ledger.StartDrain:
+		if len(c.To) > 0 {
+			return event("drain.start", "to "+strings.Join(texts(c.To), ", "))
+		}
 		return event("drain.start", either(c.Removing, "to remove it", ""))
 	case ledger.SetUplink:
 		var settings []string
@@ -79,7 +83,7 @@ func describeOrder(c ledger.Command) ledger.Event {
 		}
 		return event("site.uplink", strings.Join(settings, " "))
 	case ledger.NameImage:
-		return event(either(c.Image.Pushed, "image.push", "image.name"), "")
+		return event(either(c.Image.Pushed, "image.push", "image.name"), fmt.Sprintf("with top layer %.12s", c.Image.Layers[len(c.Image.Layers)-1]))
 	case ledger.ForgetImage:
 		return event("image.remove", "")
 	case ledger.Forfeit:

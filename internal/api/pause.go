@@ -22,10 +22,13 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 	if err = cmp.Or(err, checkReason(q.GetReason())); err != nil {
 		return nil, err
 	}
-	issued := timestamppb.Now()
-	record := func(at []cluster.Site, owed []string) (done []cluster.Site, missed []string) {
+	issued, err := givenAt(q)
+	if err != nil {
+		return nil, err
+	}
+	record := func(at []cluster.Site, owed []string) (done []cluster.Site, missed []string, late error) {
 		tell := func(ctx context.Context, site cluster.Site) ([]cluster.Site, error) {
-			order := &apiv1.RecordPauseRequest{Site: string(site), ForSites: owed, Paused: q.GetPaused(), Reason: q.GetReason(), Issued: issued}
+			order := &apiv1.RecordPauseRequest{Site: string(site), ForSites: owed, Paused: q.GetPaused(), Reason: q.GetReason(), Issued: timestamppb.New(issued), Seen: q.GetSeen()}
 			if owed == nil {
 				order.ForSites = []string{string(site)}
 			}
@@ -34,17 +37,17 @@ func (s *server) PauseMoves(ctx context.Context, q *apiv1.PauseMovesRequest) (*a
 			}
 			return []cluster.Site{site}, nil
 		}
-		return collect(ctx, at, tell)
+		return collectOrder(ctx, at, tell)
 	}
-	reached, unreachable := record(sites, nil)
+	reached, unreachable, late := record(sites, nil)
 	if len(unreachable) > 0 {
 		announcers := append(slices.Clone(reached), s.self.Site())
 		slices.Sort(announcers)
-		if owing, _ := record(slices.Compact(announcers), unreachable); len(owing) == 0 {
+		if owing, _, _ := record(slices.Compact(announcers), unreachable); len(owing) == 0 {
 			return nil, unavailable("no site has confirmed that it will pass the order on to %s", enumerate(unreachable))
 		}
 	}
-	return &apiv1.PauseMovesResponse{Sites: texts(reached), UnreachableSites: unreachable}, nil
+	return &apiv1.PauseMovesResponse{Sites: texts(reached), UnreachableSites: unreachable}, late
 }
 
 func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (*apiv1.RecordPauseResponse, error) {
@@ -59,6 +62,9 @@ func (s *server) RecordPause(ctx context.Context, q *apiv1.RecordPauseRequest) (
 	if time.Since(order.Pause.Issued).Abs() > maxSkew {
 		return nil, invalid("the order's time is more than %v from the clock of %s", maxSkew, s.self)
 	}
+	if q.GetSeen() == "" { // it comes from the release before, and is judged by its time
+		q.Seen = revision{at: order.Pause.Issued}.String()
+	}
 	order.Sites = slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return !slices.Contains(q.GetForSites(), string(site)) })
-	return &apiv1.RecordPauseResponse{}, s.apply(ctx, order, enumerate(order.Sites))
+	return &apiv1.RecordPauseResponse{}, s.set(ctx, q, order, enumerate(order.Sites))
 }

@@ -28,13 +28,15 @@ const catchUpWithin = hedgeAfter / 3
 // that answered owing the news to those that did not, and adds the IDs that were found, which are all that a gateway knows.
 // It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
-	if err := requireUser(q.GetUser()); err != nil {
+	given, err := givenAt(q)
+	if err = cmp.Or(requireUser(q.GetUser()), err); err != nil {
 		return nil, err
 	}
-	all := q.GetTokenId() == ""
+	// An order that was held up spares the tokens that have been issued since. A prompt one trusts no clock, and spares none.
+	all, late := q.GetTokenId() == "", time.Since(given) > bindWithin
 	record := &apiv1.RecordRevocationRequest{User: q.GetUser()}
 	if all {
-		record.Before = timestamppb.Now()
+		record.Before = timestamppb.New(given)
 	} else if _, err := parseTokenID(q.GetTokenId()); err != nil {
 		return nil, err
 	} else {
@@ -47,7 +49,12 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	}
 	inForce := time.Now().Add(leaseLeft)
 	reached := without(sites, unreachable)
-	other := func(t *apiv1.Token) bool { return !all && t.GetId() != q.GetTokenId() }
+	other := func(t *apiv1.Token) bool {
+		if all {
+			return late && t.GetIssued().AsTime().After(given)
+		}
+		return t.GetId() != q.GetTokenId()
+	}
 	tokens := slices.DeleteFunc(tokensOf(desktops), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
 		later, _ := s.listDesktops(ctx, reached, q.GetUser())

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -24,7 +25,7 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 		}
 		sites = slices.DeleteFunc(sites, func(site cluster.Site) bool { return !slices.Contains(q.GetSites(), string(site)) })
 	}
-	found, silent, err := s.findImages(ctx, q.GetName(), q.GetFromSite())
+	found, silent, err := s.findImages(ctx, q.GetSeen(), q.GetName(), q.GetFromSite())
 	if err != nil {
 		return nil, err
 	}
@@ -43,34 +44,37 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 		}
 		images = append(images, &apiv1.Image{Name: q.GetName(), Site: string(site), Layers: found[0].GetLayers(), SizeBytes: found[0].GetSizeBytes(), Pushed: true})
 	}
-	done, missed := s.recordImages(ctx, images, false)
+	done, missed, late := s.recordImages(ctx, q, images, false)
 	answer.Images, answer.UnreachableSites = done, append(answer.UnreachableSites, missed...)
-	return answer, nil
+	return answer, late
 }
 
 func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (*apiv1.RemoveImageResponse, error) {
-	found, silent, err := s.findImages(ctx, q.GetName(), q.GetSite())
+	found, silent, err := s.findImages(ctx, q.GetSeen(), q.GetName(), q.GetSite())
 	if err != nil {
 		return nil, err
 	}
-	done, missed := s.recordImages(ctx, found, true)
-	return &apiv1.RemoveImageResponse{Images: done, UnreachableSites: append(silent, missed...)}, nil
+	done, missed, late := s.recordImages(ctx, q, found, true)
+	return &apiv1.RemoveImageResponse{Images: done, UnreachableSites: append(silent, missed...)}, late
 }
 
-// findImages returns what a name means at one site, or if that is empty, at each that has it. It fails unless it finds one.
-func (s *server) findImages(ctx context.Context, name, at string) (found []*apiv1.Image, silent []string, _ error) {
+// findImages returns what a name means at one site, or if that is empty, at each that has it. It fails unless it finds one,
+// and if any has changed since the revision that was seen.
+func (s *server) findImages(ctx context.Context, seen, name, at string) (found []*apiv1.Image, silent []string, _ error) {
 	sites, err := s.chooseSites(at)
 	if err = cmp.Or(checkName("image", name), err); err != nil {
 		return nil, nil, err
 	}
 	find := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
-		answer, err := s.FindImage(ctx, &apiv1.FindImageRequest{Name: name, Site: string(site)})
+		answer, err := s.FindImage(ctx, &apiv1.FindImageRequest{Name: name, Site: string(site), UnchangedSince: seen})
 		if answer.GetImage() == nil {
 			return nil, err
 		}
 		return []*apiv1.Image{answer.GetImage()}, err
 	}
-	switch found, silent = collect(ctx, sites, find); {
+	switch found, silent, err = collectOrder(ctx, sites, find); {
+	case err != nil:
+		return nil, nil, err
 	case len(found) > 0:
 		return found, silent, nil
 	case len(silent) > 0:
@@ -88,27 +92,37 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 		return atSite(ctx, s, site, hedgeAfter, peer.FindImage, q)
 	}
 	answer := new(apiv1.FindImageResponse)
-	return answer, cmp.Or(s.catchUp(ctx), s.read(func(state *ledger.State) {
-		if image, ok := state.Images[q.GetName()]; ok {
-			answer.Image = describeImage(q.GetName(), site, image)
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	failed := s.read(func(state *ledger.State) {
+		image, ok := state.Images[q.GetName()]
+		if !ok {
+			return
 		}
-	}))
+		answer.Image, image.Pushed = describeImage(q.GetName(), site, image), true
+		var push ledger.Order // which changes no layers, and may be the first try of the very order that asks
+		if push, err = s.settingOrder(ctx, q.GetUnchangedSince(), ledger.NameImage{Name: q.GetName(), Image: image}, q.GetName()); err == nil {
+			err = state.Overtaken(push)
+		}
+	})
+	return answer, cmp.Or(failed, err)
 }
 
 // recordImages pushes each image to its site, or removes it from there.
-func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, remove bool) (done []*apiv1.Image, missed []string) {
+func (s *server) recordImages(ctx context.Context, q client.Order, images []*apiv1.Image, remove bool) (done []*apiv1.Image, missed []string, late error) {
 	var sites []cluster.Site
 	for _, image := range images {
 		sites = append(sites, cluster.Site(image.GetSite()))
 	}
 	record := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
 		image := images[slices.Index(sites, site)]
-		if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: remove}); err != nil {
+		if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: remove, Seen: q.GetSeen()}); err != nil {
 			return nil, err
 		}
 		return []*apiv1.Image{image}, nil
 	}
-	return collect(ctx, sites, record)
+	return collectOrder(ctx, sites, record)
 }
 
 func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (*apiv1.RecordImageResponse, error) {
@@ -120,7 +134,7 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	case site != s.self.Site():
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordImage, q)
 	case q.GetRemove():
-		return &apiv1.RecordImageResponse{}, s.apply(ctx, ledger.ForgetImage{Name: name}, name)
+		return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.ForgetImage{Name: name}, name)
 	case size == 0 || size > maxDisk || size%page.Size != 0:
 		return nil, invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
 	}
@@ -129,5 +143,5 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 		return nil, err
 	}
 	image := ledger.Image{Layers: layers, Size: int64(size), Pushed: true}
-	return &apiv1.RecordImageResponse{}, s.apply(ctx, ledger.NameImage{Name: name, Image: image}, name)
+	return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)
 }

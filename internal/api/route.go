@@ -89,7 +89,7 @@ func (s *server) route(ctx context.Context, name string, here func() error, ther
 func atDesktop[Request interface{ GetName() string }, Response any](ctx context.Context, s *server,
 	call method[Request, Response], request Request, here func() (Response, error),
 ) (response Response, err error) {
-	if order, ok := any(request).(client.Order); ok {
+	if order, ok := any(request).(client.DesktopOrder); ok && client.Subject(order) == nil {
 		if err := s.bind(ctx, order); err != nil {
 			return response, err
 		}

@@ -106,7 +106,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), resolve.System.Dial)}
 	defer s.peers.Close()
-	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser)))
+	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = s.monitored(console.Handler(s.guard(tunnel.Handler(handler))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends

@@ -22,7 +22,7 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.SetUplink, q)
 	}
-	if err := s.apply(ctx, ledger.SetUplink{Mbit: q.Mbit, CopyAhead: q.CopyAhead}, string(site)); err != nil {
+	if err := s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, CopyAhead: q.CopyAhead}, string(site)); err != nil {
 		return nil, err
 	}
 	set := s.Uplink()

@@ -25,7 +25,7 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 	answer, request := new(apiv1.VerifyImageResponse), new(apiv1.VerifyLayersRequest)
 	if q.GetName() != "" {
 		var found []*apiv1.Image
-		if found, answer.Unreachable, err = s.findImages(ctx, q.GetName(), ""); err != nil {
+		if found, answer.Unreachable, err = s.findImages(ctx, "", q.GetName(), ""); err != nil {
 			return nil, err
 		}
 		for _, image := range found {

@@ -107,7 +107,8 @@ but the lock-out needs an operator: run the command again.`,
 		if _, err := followDrain(cmd, api, "node", answer.GetDrain()); err != nil {
 			return err
 		}
-		if _, err := api.ExpelNode(cmd.Context(), &apiv1.ExpelNodeRequest{Node: args[0]}); err != nil {
+		expel := &apiv1.ExpelNodeRequest{Node: args[0], OnlyIfEmptied: answer.GetDrain().GetRemoving()} // a lost node has no drain
+		if _, err := api.ExpelNode(cmd.Context(), expel); err != nil {
 			return fmt.Errorf("%s is empty, but is not locked out: %w", args[0], err)
 		}
 		show.Line(cmd.OutOrStdout(), "%s has been removed", args[0])

@@ -36,6 +36,9 @@ const (
 const (
 	// DriftdeskServiceStatusProcedure is the fully-qualified name of the DriftdeskService's Status RPC.
 	DriftdeskServiceStatusProcedure = "/driftdesk.v1.DriftdeskService/Status"
+	// DriftdeskServiceGetRevisionProcedure is the fully-qualified name of the DriftdeskService's
+	// GetRevision RPC.
+	DriftdeskServiceGetRevisionProcedure = "/driftdesk.v1.DriftdeskService/GetRevision"
 	// DriftdeskServiceListEventsProcedure is the fully-qualified name of the DriftdeskService's
 	// ListEvents RPC.
 	DriftdeskServiceListEventsProcedure = "/driftdesk.v1.DriftdeskService/ListEvents"
@@ -240,6 +243,8 @@ const (
 type DriftdeskServiceClient interface {
 	// Describes sites and their nodes.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Returns the revision for an order that is not for an existing desktop.
+	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
 	// Lists the latest events that match, oldest first. A node that has no quorum answers with what it has.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// Describes one site's nodes, its uplink's load and its latest moves.
@@ -386,6 +391,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceStatusProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("Status")),
+			connect.WithClientOptions(opts...),
+		),
+		getRevision: connect.NewClient[GetRevisionRequest, GetRevisionResponse](
+			httpClient,
+			baseURL+DriftdeskServiceGetRevisionProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("GetRevision")),
 			connect.WithClientOptions(opts...),
 		),
 		listEvents: connect.NewClient[ListEventsRequest, ListEventsResponse](
@@ -784,6 +795,7 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 // driftdeskServiceClient implements DriftdeskServiceClient.
 type driftdeskServiceClient struct {
 	status            *connect.Client[StatusRequest, StatusResponse]
+	getRevision       *connect.Client[GetRevisionRequest, GetRevisionResponse]
 	listEvents        *connect.Client[ListEventsRequest, ListEventsResponse]
 	observeSite       *connect.Client[ObserveSiteRequest, ObserveSiteResponse]
 	watchSites        *connect.Client[WatchSitesRequest, WatchSitesResponse]
@@ -854,6 +866,15 @@ type driftdeskServiceClient struct {
 // Status calls driftdesk.v1.DriftdeskService.Status.
 func (c *driftdeskServiceClient) Status(ctx context.Context, req *StatusRequest) (*StatusResponse, error) {
 	response, err := c.status.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRevision calls driftdesk.v1.DriftdeskService.GetRevision.
+func (c *driftdeskServiceClient) GetRevision(ctx context.Context, req *GetRevisionRequest) (*GetRevisionResponse, error) {
+	response, err := c.getRevision.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1429,6 +1450,8 @@ func (c *driftdeskServiceClient) RecoverSite(ctx context.Context, req *RecoverSi
 type DriftdeskServiceHandler interface {
 	// Describes sites and their nodes.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Returns the revision for an order that is not for an existing desktop.
+	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
 	// Lists the latest events that match, oldest first. A node that has no quorum answers with what it has.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// Describes one site's nodes, its uplink's load and its latest moves.
@@ -1571,6 +1594,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceStatusProcedure,
 		svc.Status,
 		connect.WithSchema(driftdeskServiceMethods.ByName("Status")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceGetRevisionHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceGetRevisionProcedure,
+		svc.GetRevision,
+		connect.WithSchema(driftdeskServiceMethods.ByName("GetRevision")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceListEventsHandler := connect.NewUnaryHandlerSimple(
@@ -1967,6 +1996,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		switch r.URL.Path {
 		case DriftdeskServiceStatusProcedure:
 			driftdeskServiceStatusHandler.ServeHTTP(w, r)
+		case DriftdeskServiceGetRevisionProcedure:
+			driftdeskServiceGetRevisionHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListEventsProcedure:
 			driftdeskServiceListEventsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceObserveSiteProcedure:
@@ -2108,6 +2139,10 @@ type UnimplementedDriftdeskServiceHandler struct{}
 
 func (UnimplementedDriftdeskServiceHandler) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.Status is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.GetRevision is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {

@@ -1139,6 +1139,7 @@ type ReaddressNodeRequest struct {
 	// HOST:PORT, for other nodes and for clients.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Api           string `protobuf:"bytes,3,opt,name=api,proto3" json:"api,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1195,13 @@ func (x *ReaddressNodeRequest) GetApi() string {
 	return ""
 }
 
+func (x *ReaddressNodeRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type ReaddressNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1233,7 +1241,9 @@ func (*ReaddressNodeResponse) Descriptor() ([]byte, []int) {
 type ExpelNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SITE/NAME.
-	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Refuses unless the order to remove the node still stands, and the node is empty.
+	OnlyIfEmptied bool `protobuf:"varint,2,opt,name=only_if_emptied,json=onlyIfEmptied,proto3" json:"only_if_emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1283,13 @@ func (x *ExpelNodeRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *ExpelNodeRequest) GetOnlyIfEmptied() bool {
+	if x != nil {
+		return x.OnlyIfEmptied
+	}
+	return false
 }
 
 type ExpelNodeResponse struct {
@@ -1619,6 +1636,7 @@ type RevokeCredentialsRequest struct {
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Empty for all that the operator has.
 	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1681,13 @@ func (x *RevokeCredentialsRequest) GetOperator() string {
 func (x *RevokeCredentialsRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *RevokeCredentialsRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6409,6 +6434,7 @@ type StackImageRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site          string   `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Layers        []string `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`
+	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6464,6 +6490,13 @@ func (x *StackImageRequest) GetLayers() []string {
 	return nil
 }
 
+func (x *StackImageRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type StackImageResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Image         *Image                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -6515,6 +6548,7 @@ type PushImageRequest struct {
 	FromSite string `protobuf:"bytes,2,opt,name=from_site,json=fromSite,proto3" json:"from_site,omitempty"`
 	// Empty means every site.
 	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6568,6 +6602,13 @@ func (x *PushImageRequest) GetSites() []string {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *PushImageRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type PushImageResponse struct {
@@ -6628,6 +6669,7 @@ type RemoveImageRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty means every site.
 	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6672,6 +6714,13 @@ func (x *RemoveImageRequest) GetName() string {
 func (x *RemoveImageRequest) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *RemoveImageRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -6730,11 +6779,13 @@ func (x *RemoveImageResponse) GetUnreachableSites() []string {
 }
 
 type FindImageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// A revision. If set, the call fails if the name has been given other layers since.
+	UnchangedSince string `protobuf:"bytes,3,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindImageRequest) Reset() {
@@ -6777,6 +6828,13 @@ func (x *FindImageRequest) GetName() string {
 func (x *FindImageRequest) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *FindImageRequest) GetUnchangedSince() string {
+	if x != nil {
+		return x.UnchangedSince
 	}
 	return ""
 }
@@ -6830,7 +6888,8 @@ type RecordImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Image *Image                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// Takes the name away from the image's site, in place of pushing the image there.
-	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove        bool   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6877,6 +6936,13 @@ func (x *RecordImageRequest) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *RecordImageRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type RecordImageResponse struct {
@@ -7304,7 +7370,8 @@ type CreateDesktopRequest struct {
 	// The image was imported for this desktop alone, so its name and its top layer are erased with the desktop.
 	PrivateImage bool `protobuf:"varint,9,opt,name=private_image,json=privateImage,proto3" json:"private_image,omitempty"`
 	// The caller has seen that no desktop's or user's name differs from these only in letter case, so no other site is asked.
-	NamesChecked  bool `protobuf:"varint,50,opt,name=names_checked,json=namesChecked,proto3" json:"names_checked,omitempty"`
+	NamesChecked  bool   `protobuf:"varint,50,opt,name=names_checked,json=namesChecked,proto3" json:"names_checked,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7407,6 +7474,13 @@ func (x *CreateDesktopRequest) GetNamesChecked() bool {
 		return x.NamesChecked
 	}
 	return false
+}
+
+func (x *CreateDesktopRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type CreateDesktopResponse struct {
@@ -8668,6 +8742,222 @@ func (*SiteSilent) Descriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
+// A detail of the error with which a late order is refused.
+type Overtaken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overtaken) Reset() {
+	*x = Overtaken{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overtaken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overtaken) ProtoMessage() {}
+
+func (x *Overtaken) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
+func (*Overtaken) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+}
+
+type GetRevisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Subject:
+	//
+	//	*GetRevisionRequest_Site
+	//	*GetRevisionRequest_EverySite
+	//	*GetRevisionRequest_DesktopName
+	//	*GetRevisionRequest_User
+	//	*GetRevisionRequest_Roster
+	Subject       isGetRevisionRequest_Subject `protobuf_oneof:"subject"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionRequest) Reset() {
+	*x = GetRevisionRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionRequest) ProtoMessage() {}
+
+func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+}
+
+func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+func (x *GetRevisionRequest) GetSite() string {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_Site); ok {
+			return x.Site
+		}
+	}
+	return ""
+}
+
+func (x *GetRevisionRequest) GetEverySite() bool {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_EverySite); ok {
+			return x.EverySite
+		}
+	}
+	return false
+}
+
+func (x *GetRevisionRequest) GetDesktopName() string {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_DesktopName); ok {
+			return x.DesktopName
+		}
+	}
+	return ""
+}
+
+func (x *GetRevisionRequest) GetUser() string {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_User); ok {
+			return x.User
+		}
+	}
+	return ""
+}
+
+func (x *GetRevisionRequest) GetRoster() bool {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_Roster); ok {
+			return x.Roster
+		}
+	}
+	return false
+}
+
+type isGetRevisionRequest_Subject interface {
+	isGetRevisionRequest_Subject()
+}
+
+type GetRevisionRequest_Site struct {
+	// For StartDrain, EndDrain, SetUplink, ImportImage and StackImage. Empty means the site of the node that takes the call.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3,oneof"`
+}
+
+type GetRevisionRequest_EverySite struct {
+	// For PauseMoves, PushImage and RemoveImage. Sites that do not answer within a second judge the order by its time.
+	EverySite bool `protobuf:"varint,2,opt,name=every_site,json=everySite,proto3,oneof"`
+}
+
+type GetRevisionRequest_DesktopName struct {
+	// For CreateDesktop.
+	DesktopName string `protobuf:"bytes,3,opt,name=desktop_name,json=desktopName,proto3,oneof"`
+}
+
+type GetRevisionRequest_User struct {
+	// For RevokeTokens.
+	User string `protobuf:"bytes,4,opt,name=user,proto3,oneof"`
+}
+
+type GetRevisionRequest_Roster struct {
+	// For ReaddressNode and RevokeCredentials. It needs a signer.
+	Roster bool `protobuf:"varint,5,opt,name=roster,proto3,oneof"`
+}
+
+func (*GetRevisionRequest_Site) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_EverySite) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_DesktopName) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_User) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_Roster) isGetRevisionRequest_Subject() {}
+
+type GetRevisionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      string                 `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionResponse) Reset() {
+	*x = GetRevisionResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionResponse) ProtoMessage() {}
+
+func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
+func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+}
+
+func (x *GetRevisionResponse) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
 type ExportDiskRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -8677,7 +8967,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8689,7 +8979,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8702,7 +8992,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -8724,7 +9014,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8736,7 +9026,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8749,7 +9039,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -8786,7 +9076,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8798,7 +9088,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8811,7 +9101,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -8844,7 +9134,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8856,7 +9146,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8869,7 +9159,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -8893,7 +9183,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8905,7 +9195,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8918,7 +9208,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -8958,7 +9248,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8970,7 +9260,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8983,7 +9273,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -9004,7 +9294,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9016,7 +9306,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9029,7 +9319,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -9055,7 +9345,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9067,7 +9357,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9080,7 +9370,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -9102,7 +9392,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9114,7 +9404,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9127,7 +9417,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -9160,7 +9450,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9172,7 +9462,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9185,7 +9475,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -9209,7 +9499,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9221,7 +9511,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9234,7 +9524,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -9273,7 +9563,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9285,7 +9575,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9298,7 +9588,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 // A field that is not set stays as it is.
@@ -9309,13 +9599,14 @@ type SetUplinkRequest struct {
 	// The most that moves may use, each way. Zero goes back to uplink_mbit in the nodes' files.
 	Mbit          *float64 `protobuf:"fixed64,2,opt,name=mbit,proto3,oneof" json:"mbit,omitempty"`
 	CopyAhead     *bool    `protobuf:"varint,3,opt,name=copy_ahead,json=copyAhead,proto3,oneof" json:"copy_ahead,omitempty"`
+	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9327,7 +9618,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9340,7 +9631,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -9364,6 +9655,13 @@ func (x *SetUplinkRequest) GetCopyAhead() bool {
 	return false
 }
 
+func (x *SetUplinkRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type SetUplinkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mbit          float64                `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
@@ -9374,7 +9672,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9386,7 +9684,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9399,7 +9697,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -9427,7 +9725,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9439,7 +9737,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9452,7 +9750,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -9502,7 +9800,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9514,7 +9812,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9527,7 +9825,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -9657,7 +9955,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9669,7 +9967,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9682,7 +9980,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *Drain) GetTarget() string {
@@ -9791,13 +10089,14 @@ type StartDrainRequest struct {
 	Removing bool `protobuf:"varint,2,opt,name=removing,proto3" json:"removing,omitempty"`
 	// For a site. Empty means every other site that answers and is not being drained.
 	To            []string `protobuf:"bytes,3,rep,name=to,proto3" json:"to,omitempty"`
+	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9809,7 +10108,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9822,7 +10121,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -9846,6 +10145,13 @@ func (x *StartDrainRequest) GetTo() []string {
 	return nil
 }
 
+func (x *StartDrainRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type StartDrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drain         *Drain                 `protobuf:"bytes,1,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -9855,7 +10161,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9867,7 +10173,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9880,7 +10186,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -9894,13 +10200,14 @@ type EndDrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site, or a node as SITE/NAME.
 	Target        string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9912,7 +10219,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9925,12 +10232,19 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
 	if x != nil {
 		return x.Target
+	}
+	return ""
+}
+
+func (x *EndDrainRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -9943,7 +10257,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9955,7 +10269,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9968,7 +10282,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 type ListDrainsRequest struct {
@@ -9983,7 +10297,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9995,7 +10309,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10008,7 +10322,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -10037,7 +10351,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10049,7 +10363,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10062,7 +10376,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -10094,13 +10408,14 @@ type PauseMovesRequest struct {
 	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
 	// For other operators, and for users whose moves wait. At most 200 bytes.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10112,7 +10427,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10125,7 +10440,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -10149,6 +10464,13 @@ func (x *PauseMovesRequest) GetReason() string {
 	return ""
 }
 
+func (x *PauseMovesRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type PauseMovesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that have obeyed.
@@ -10160,7 +10482,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10172,7 +10494,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10185,7 +10507,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -10211,13 +10533,14 @@ type RecordPauseRequest struct {
 	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Issued        *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issued,proto3" json:"issued,omitempty"`
+	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10229,7 +10552,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10242,7 +10565,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -10280,6 +10603,13 @@ func (x *RecordPauseRequest) GetIssued() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RecordPauseRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type RecordPauseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -10288,7 +10618,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10300,7 +10630,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10313,7 +10643,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 type AssignDesktopRequest struct {
@@ -10328,7 +10658,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10340,7 +10670,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10353,7 +10683,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -10386,7 +10716,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10398,7 +10728,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10411,7 +10741,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -10434,7 +10764,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10446,7 +10776,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10459,7 +10789,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -10499,7 +10829,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10511,7 +10841,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10524,7 +10854,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -10548,7 +10878,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10560,7 +10890,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10573,7 +10903,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -10617,7 +10947,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10629,7 +10959,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10642,7 +10972,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -10676,7 +11006,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10688,7 +11018,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10701,7 +11031,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -10721,7 +11051,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10733,7 +11063,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10746,7 +11076,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -10768,13 +11098,14 @@ type RevokeTokensRequest struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Empty means every token that the user has been issued so far.
 	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10786,7 +11117,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10799,7 +11130,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -10816,6 +11147,13 @@ func (x *RevokeTokensRequest) GetTokenId() string {
 	return ""
 }
 
+func (x *RevokeTokensRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type RevokeTokensResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that it matched at the sites that answered.
@@ -10827,7 +11165,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10839,7 +11177,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10852,7 +11190,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -10884,7 +11222,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10896,7 +11234,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10909,7 +11247,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -10959,7 +11297,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10971,7 +11309,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10984,7 +11322,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -11010,7 +11348,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11022,7 +11360,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11035,7 +11373,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -11054,7 +11392,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11066,7 +11404,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11079,7 +11417,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -11103,7 +11441,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11115,7 +11453,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11128,7 +11466,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *Gateway) GetNode() string {
@@ -11164,7 +11502,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11176,7 +11514,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11189,7 +11527,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -11218,7 +11556,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11230,7 +11568,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11243,7 +11581,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -11285,7 +11623,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11297,7 +11635,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11310,7 +11648,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -11374,7 +11712,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11386,7 +11724,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11399,7 +11737,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -11460,7 +11798,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11472,7 +11810,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11485,7 +11823,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -11504,7 +11842,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11516,7 +11854,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11529,7 +11867,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -11549,7 +11887,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11561,7 +11899,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11574,7 +11912,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -11597,7 +11935,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11609,7 +11947,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11622,7 +11960,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -11658,7 +11996,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11670,7 +12008,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11683,7 +12021,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -11710,7 +12048,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11722,7 +12060,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11735,7 +12073,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -11756,7 +12094,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11768,7 +12106,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11781,7 +12119,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -11808,7 +12146,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11820,7 +12158,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11833,7 +12171,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -11858,7 +12196,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11870,7 +12208,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11883,7 +12221,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 // What one site knows of a name.
@@ -11901,7 +12239,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11913,7 +12251,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11926,7 +12264,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -11970,7 +12308,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11982,7 +12320,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11995,7 +12333,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -12028,7 +12366,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12040,7 +12378,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12053,7 +12391,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -12073,7 +12411,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12085,7 +12423,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12098,7 +12436,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -12117,7 +12455,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12129,7 +12467,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12142,7 +12480,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -12163,7 +12501,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12175,7 +12513,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12216,7 +12554,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12228,7 +12566,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12271,13 +12609,14 @@ type ImportImageRequest_Header struct {
 	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// An image to stack on. The new layer then keeps only the blocks that differ from it.
 	Parent        string `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12289,7 +12628,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12326,6 +12665,13 @@ func (x *ImportImageRequest_Header) GetParent() string {
 	return ""
 }
 
+func (x *ImportImageRequest_Header) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type ImportImageRequest_Extent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A multiple of 4096, past the end of the extent before.
@@ -12338,7 +12684,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12350,7 +12696,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12395,7 +12741,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12407,7 +12753,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12474,7 +12820,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12486,7 +12832,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12547,7 +12893,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12559,7 +12905,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12602,7 +12948,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12614,7 +12960,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12627,7 +12973,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -12717,14 +13063,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bprotocol\x18\x05 \x01(\rR\bprotocol\"O\n" +
 	"\x13JoinClusterResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x16\n" +
-	"\x06roster\x18\x02 \x03(\fR\x06roster\"V\n" +
+	"\x06roster\x18\x02 \x03(\fR\x06roster\"j\n" +
 	"\x14ReaddressNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03api\x18\x03 \x01(\tR\x03api\"\x17\n" +
-	"\x15ReaddressNodeResponse\"&\n" +
+	"\x03api\x18\x03 \x01(\tR\x03api\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x17\n" +
+	"\x15ReaddressNodeResponse\"N\n" +
 	"\x10ExpelNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12&\n" +
+	"\x0fonly_if_emptied\x18\x02 \x01(\bR\ronlyIfEmptied\"\x13\n" +
 	"\x11ExpelNodeResponse\"\x83\x02\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
@@ -12748,10 +13096,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x18\n" +
 	"\x16ListCredentialsRequest\"U\n" +
 	"\x17ListCredentialsResponse\x12:\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"F\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"Z\n" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"W\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"W\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"~\n" +
 	"\x05Image\x12\x12\n" +
@@ -13185,49 +13534,55 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"N\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
-	"\x05sites\x18\x02 \x03(\v2\x12.driftdesk.v1.SiteR\x05sites\"\xc1\x02\n" +
+	"\x05sites\x18\x02 \x03(\v2\x12.driftdesk.v1.SiteR\x05sites\"\xd5\x02\n" +
 	"\x12ImportImageRequest\x12A\n" +
 	"\x06header\x18\x01 \x01(\v2'.driftdesk.v1.ImportImageRequest.HeaderH\x00R\x06header\x12A\n" +
 	"\x06extent\x18\x02 \x01(\v2'.driftdesk.v1.ImportImageRequest.ExtentH\x00R\x06extent\x12\x12\n" +
-	"\x03end\x18\x03 \x01(\bH\x00R\x03end\x1aS\n" +
+	"\x03end\x18\x03 \x01(\bH\x00R\x03end\x1ag\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\tR\x06parent\x1a4\n" +
+	"\x06parent\x18\x03 \x01(\tR\x06parent\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x1a4\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04dataB\x06\n" +
 	"\x04part\"@\n" +
 	"\x13ImportImageResponse\x12)\n" +
-	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"S\n" +
+	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"g\n" +
 	"\x11StackImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
-	"\x06layers\x18\x03 \x03(\tR\x06layers\"?\n" +
+	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"?\n" +
 	"\x12StackImageResponse\x12)\n" +
-	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"Y\n" +
+	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"m\n" +
 	"\x10PushImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_site\x18\x02 \x01(\tR\bfromSite\x12\x14\n" +
-	"\x05sites\x18\x03 \x03(\tR\x05sites\"m\n" +
+	"\x05sites\x18\x03 \x03(\tR\x05sites\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"m\n" +
 	"\x11PushImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"<\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"P\n" +
 	"\x12RemoveImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"o\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"o\n" +
 	"\x13RemoveImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\":\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"c\n" +
 	"\x10FindImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\">\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
+	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\">\n" +
 	"\x11FindImageResponse\x12)\n" +
-	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"W\n" +
+	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"k\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x15\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordImageResponse\"\x9f\x01\n" +
 	"\n" +
 	"LayerCheck\x12\x12\n" +
@@ -13251,7 +13606,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"n\n" +
 	"\x12ListImagesResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xa9\x02\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xbd\x02\n" +
 	"\x14CreateDesktopRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -13264,7 +13619,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"guest_args\x18\a \x01(\tR\tguestArgs\x12\x12\n" +
 	"\x04user\x18\b \x01(\tR\x04user\x12#\n" +
 	"\rprivate_image\x18\t \x01(\bR\fprivateImage\x12#\n" +
-	"\rnames_checked\x182 \x01(\bR\fnamesChecked\"H\n" +
+	"\rnames_checked\x182 \x01(\bR\fnamesChecked\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xae\x01\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
@@ -13359,7 +13715,18 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
 	"\n" +
-	"SiteSilent\"'\n" +
+	"SiteSilent\"\v\n" +
+	"\tOvertaken\"\xab\x01\n" +
+	"\x12GetRevisionRequest\x12\x14\n" +
+	"\x04site\x18\x01 \x01(\tH\x00R\x04site\x12\x1f\n" +
+	"\n" +
+	"every_site\x18\x02 \x01(\bH\x00R\teverySite\x12#\n" +
+	"\fdesktop_name\x18\x03 \x01(\tH\x00R\vdesktopName\x12\x14\n" +
+	"\x04user\x18\x04 \x01(\tH\x00R\x04user\x12\x18\n" +
+	"\x06roster\x18\x05 \x01(\bH\x00R\x06rosterB\t\n" +
+	"\asubject\"1\n" +
+	"\x13GetRevisionResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\tR\brevision\"'\n" +
 	"\x11ExportDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"_\n" +
 	"\x12ExportDiskResponse\x12\x1d\n" +
@@ -13398,12 +13765,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
 	"\b_passing\"\x15\n" +
-	"\x13PrepareMoveResponse\"{\n" +
+	"\x13PrepareMoveResponse\"\x8f\x01\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\x04mbit\x18\x02 \x01(\x01H\x00R\x04mbit\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"copy_ahead\x18\x03 \x01(\bH\x01R\tcopyAhead\x88\x01\x01B\a\n" +
+	"copy_ahead\x18\x03 \x01(\bH\x01R\tcopyAhead\x88\x01\x01\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seenB\a\n" +
 	"\x05_mbitB\r\n" +
 	"\v_copy_ahead\"F\n" +
 	"\x11SetUplinkResponse\x12\x12\n" +
@@ -13447,15 +13815,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bstandbys\x18\v \x01(\rR\bstandbys\x12\x12\n" +
 	"\x04seat\x18\f \x01(\bR\x04seat\x12\x1c\n" +
 	"\tobstacles\x18\r \x03(\tR\tobstacles\x12\x1a\n" +
-	"\bcautions\x18\x0e \x03(\tR\bcautions\"W\n" +
+	"\bcautions\x18\x0e \x03(\tR\bcautions\"k\n" +
 	"\x11StartDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\bremoving\x18\x02 \x01(\bR\bremoving\x12\x0e\n" +
-	"\x02to\x18\x03 \x03(\tR\x02to\"?\n" +
+	"\x02to\x18\x03 \x03(\tR\x02to\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"?\n" +
 	"\x12StartDrainResponse\x12)\n" +
-	"\x05drain\x18\x01 \x01(\v2\x13.driftdesk.v1.DrainR\x05drain\")\n" +
+	"\x05drain\x18\x01 \x01(\v2\x13.driftdesk.v1.DrainR\x05drain\"=\n" +
 	"\x0fEndDrainRequest\x12\x16\n" +
-	"\x06target\x18\x01 \x01(\tR\x06target\"\x12\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x12\n" +
 	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
@@ -13463,20 +13833,22 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
-	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"W\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"k\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"W\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"W\n" +
 	"\x12PauseMovesResponse\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\tR\x05sites\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xa9\x01\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xbd\x01\n" +
 	"\x12RecordPauseRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tfor_sites\x18\x02 \x03(\tR\bforSites\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
-	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"\x15\n" +
+	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordPauseResponse\"R\n" +
 	"\x14AssignDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -13504,10 +13876,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"n\n" +
 	"\x12ListTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"D\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"X\n" +
 	"\x13RevokeTokensRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"p\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"p\n" +
 	"\x14RevokeTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xb1\x01\n" +
@@ -13648,9 +14021,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\x82,\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\xd6,\n" +
 	"\x10DriftdeskService\x12C\n" +
-	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12O\n" +
+	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
+	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
 	"\n" +
 	"ListEvents\x12\x1f.driftdesk.v1.ListEventsRequest\x1a .driftdesk.v1.ListEventsResponse\x12R\n" +
 	"\vObserveSite\x12 .driftdesk.v1.ObserveSiteRequest\x1a!.driftdesk.v1.ObserveSiteResponse\x12Q\n" +
@@ -13749,7 +14123,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 186)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 189)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -13873,93 +14247,96 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*SetCommuteResponse)(nil),         // 119: driftdesk.v1.SetCommuteResponse
 	(*Readiness)(nil),                  // 120: driftdesk.v1.Readiness
 	(*SiteSilent)(nil),                 // 121: driftdesk.v1.SiteSilent
-	(*ExportDiskRequest)(nil),          // 122: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 123: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 124: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 125: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 126: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 127: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 128: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 129: driftdesk.v1.WatchMoveResponse
-	(*CancelMoveRequest)(nil),          // 130: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 131: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 132: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 133: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 134: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 135: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 136: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 137: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 138: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 139: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 140: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 141: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 142: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 143: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 144: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 145: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 146: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 147: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 148: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 149: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 150: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 151: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 152: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 153: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 154: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 155: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 156: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 157: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 158: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 159: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 160: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 161: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 162: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 163: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 164: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 165: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 166: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 167: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 168: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 169: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 170: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 171: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 172: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 173: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 174: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 175: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 176: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 177: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 178: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 179: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 180: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 181: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 182: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 183: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 184: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 185: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 186: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 187: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 188: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 189: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 190: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 191: driftdesk.v1.Readiness.Reason
-	(*Recoveries_Recovery)(nil),        // 192: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 193: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 194: google.protobuf.Duration
+	(*Overtaken)(nil),                  // 122: driftdesk.v1.Overtaken
+	(*GetRevisionRequest)(nil),         // 123: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 124: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 125: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 126: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 127: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 128: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 129: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 130: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 131: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 132: driftdesk.v1.WatchMoveResponse
+	(*CancelMoveRequest)(nil),          // 133: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 134: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 135: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 136: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 137: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 138: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 139: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 140: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 141: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 142: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 143: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 144: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 145: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 146: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 147: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 148: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 149: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 150: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 151: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 152: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 153: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 154: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 155: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 156: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 157: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 158: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 159: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 160: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 161: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 162: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 163: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 164: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 165: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 166: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 167: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 168: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 169: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 170: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 171: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 172: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 173: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 174: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 175: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 176: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 177: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 178: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 179: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 180: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 181: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 182: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 183: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 184: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 185: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 186: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 187: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 188: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 189: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 190: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 191: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 192: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 193: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 194: driftdesk.v1.Readiness.Reason
+	(*Recoveries_Recovery)(nil),        // 195: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 196: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 197: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	193, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	196, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	194, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	193, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	197, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	196, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	193, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	193, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	193, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	196, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	196, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	196, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -13968,104 +14345,104 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	194, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	194, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	197, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	197, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	193, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	193, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	193, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	193, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	196, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	196, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	196, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	196, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 27: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	193, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	193, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	193, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	194, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	196, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	196, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	196, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	197, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
 	3,   // 32: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	193, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	193, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	194, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	194, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	196, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	196, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	197, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	197, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	73,  // 37: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	73,  // 38: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	194, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	197, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	36,  // 40: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	33,  // 41: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	194, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	197, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	35,  // 43: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 44: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	194, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	194, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	194, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	194, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	197, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	197, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	197, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	197, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 49: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	39,  // 50: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 51: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	34,  // 52: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	182, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	185, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	38,  // 54: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 55: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	44,  // 56: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 57: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	34,  // 58: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	29,  // 59: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	193, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	193, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	196, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	196, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	34,  // 62: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	47,  // 63: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	193, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	194, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	196, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	197, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	48,  // 66: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	48,  // 67: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	194, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	193, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	193, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	193, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	193, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	194, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	197, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	196, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	196, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	196, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	196, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	197, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	51,  // 74: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	53,  // 75: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	34,  // 76: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	193, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	194, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	196, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	197, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	52,  // 79: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	52,  // 80: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	35,  // 81: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	194, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	194, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	194, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	197, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	197, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	197, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	51,  // 85: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	48,  // 86: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	193, // 87: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	194, // 88: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	196, // 87: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	197, // 88: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	56,  // 89: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	57,  // 90: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	183, // 91: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	194, // 92: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	184, // 93: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	186, // 91: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	197, // 92: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	187, // 93: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	50,  // 94: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	60,  // 95: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	34,  // 96: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	61,  // 97: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	61,  // 98: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	193, // 99: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	196, // 99: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	65,  // 100: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	64,  // 101: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	193, // 102: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	193, // 103: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	196, // 102: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	196, // 103: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	68,  // 104: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	69,  // 105: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	70,  // 106: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	185, // 107: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	186, // 108: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	193, // 109: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	194, // 110: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	194, // 111: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	193, // 112: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	193, // 113: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	188, // 107: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	189, // 108: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	196, // 109: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	197, // 110: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	197, // 111: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	196, // 112: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	196, // 113: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	74,  // 114: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 115: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	187, // 116: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	188, // 117: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	190, // 116: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	191, // 117: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 118: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 119: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 120: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -14080,191 +14457,193 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	28,  // 129: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	28,  // 130: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 131: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	194, // 132: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	197, // 132: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 133: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 134: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	194, // 135: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	197, // 135: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	29,  // 136: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	30,  // 137: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 138: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	30,  // 139: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 140: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	30,  // 141: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	194, // 142: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	194, // 143: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	189, // 144: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	190, // 145: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	197, // 142: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	197, // 143: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	192, // 144: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	193, // 145: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	34,  // 146: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 147: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 148: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	194, // 149: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	194, // 150: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	194, // 151: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	193, // 152: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	138, // 153: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	138, // 154: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	193, // 155: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	197, // 149: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	197, // 150: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	197, // 151: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	196, // 152: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	141, // 153: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	141, // 154: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	196, // 155: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	28,  // 156: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 157: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 158: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
 	32,  // 159: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	32,  // 160: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	193, // 161: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	196, // 161: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
 	28,  // 162: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	194, // 163: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	163, // 164: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	166, // 165: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	167, // 166: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	193, // 167: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	167, // 168: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	166, // 169: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	166, // 170: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	197, // 163: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	166, // 164: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	169, // 165: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	170, // 166: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	196, // 167: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	170, // 168: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	169, // 169: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	169, // 170: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
 	28,  // 171: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	192, // 172: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	177, // 173: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	166, // 174: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	177, // 175: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	195, // 172: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	180, // 173: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	169, // 174: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	180, // 175: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
 	27,  // 176: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
 	65,  // 177: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	191, // 178: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	166, // 179: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	194, // 178: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	169, // 179: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
 	28,  // 180: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
 	77,  // 181: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	75,  // 182: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 183: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 184: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 185: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 186: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 187: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 188: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	62,  // 189: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	66,  // 190: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	71,  // 191: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	79,  // 192: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	81,  // 193: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	96,  // 194: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	83,  // 195: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	85,  // 196: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	92,  // 197: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	87,  // 198: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	89,  // 199: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	94,  // 200: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	98,  // 201: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	100, // 202: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	102, // 203: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	104, // 204: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	106, // 205: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	108, // 206: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	110, // 207: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	112, // 208: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	114, // 209: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	116, // 210: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	118, // 211: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	122, // 212: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	124, // 213: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	126, // 214: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	128, // 215: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	130, // 216: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	132, // 217: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	134, // 218: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	136, // 219: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	139, // 220: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	141, // 221: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	143, // 222: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	145, // 223: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	147, // 224: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	149, // 225: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	151, // 226: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	153, // 227: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	155, // 228: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	157, // 229: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	159, // 230: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	161, // 231: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 232: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 233: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 234: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 235: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 236: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 237: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 238: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 239: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	164, // 240: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	178, // 241: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	168, // 242: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	175, // 243: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	170, // 244: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	172, // 245: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	180, // 246: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	58,  // 247: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	78,  // 248: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	76,  // 249: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 250: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 251: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 252: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 253: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 254: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 255: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	63,  // 256: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	67,  // 257: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	72,  // 258: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	80,  // 259: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	82,  // 260: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	97,  // 261: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	84,  // 262: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	86,  // 263: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	93,  // 264: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	88,  // 265: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	90,  // 266: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	95,  // 267: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	99,  // 268: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	101, // 269: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	103, // 270: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	105, // 271: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	107, // 272: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	109, // 273: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	111, // 274: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	113, // 275: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	115, // 276: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	117, // 277: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	119, // 278: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	123, // 279: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	125, // 280: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	127, // 281: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	129, // 282: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	131, // 283: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	133, // 284: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	135, // 285: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	137, // 286: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	140, // 287: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	142, // 288: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	144, // 289: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	146, // 290: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	148, // 291: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	150, // 292: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	152, // 293: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	154, // 294: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	156, // 295: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	158, // 296: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	160, // 297: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	162, // 298: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 299: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 300: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 301: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 302: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 303: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 304: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 305: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 306: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	165, // 307: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	179, // 308: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	169, // 309: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	176, // 310: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	171, // 311: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	173, // 312: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	181, // 313: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	59,  // 314: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	248, // [248:315] is the sub-list for method output_type
-	181, // [181:248] is the sub-list for method input_type
+	123, // 182: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	75,  // 183: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 184: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 185: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 186: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 187: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 188: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 189: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	62,  // 190: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	66,  // 191: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	71,  // 192: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	79,  // 193: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	81,  // 194: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	96,  // 195: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	83,  // 196: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	85,  // 197: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	92,  // 198: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	87,  // 199: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	89,  // 200: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	94,  // 201: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	98,  // 202: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	100, // 203: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	102, // 204: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	104, // 205: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	106, // 206: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	108, // 207: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	110, // 208: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	112, // 209: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	114, // 210: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	116, // 211: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	118, // 212: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	125, // 213: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	127, // 214: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	129, // 215: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	131, // 216: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	133, // 217: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	135, // 218: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	137, // 219: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	139, // 220: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	142, // 221: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	144, // 222: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	146, // 223: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	148, // 224: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	150, // 225: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	152, // 226: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	154, // 227: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	156, // 228: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	158, // 229: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	160, // 230: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	162, // 231: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	164, // 232: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 233: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 234: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 235: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 236: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 237: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 238: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 239: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 240: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	167, // 241: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	181, // 242: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	171, // 243: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	178, // 244: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	173, // 245: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	175, // 246: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	183, // 247: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	58,  // 248: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	78,  // 249: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	124, // 250: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	76,  // 251: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 252: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 253: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 254: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 255: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 256: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 257: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	63,  // 258: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	67,  // 259: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	72,  // 260: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	80,  // 261: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	82,  // 262: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	97,  // 263: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	84,  // 264: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	86,  // 265: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	93,  // 266: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	88,  // 267: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	90,  // 268: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	95,  // 269: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	99,  // 270: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	101, // 271: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	103, // 272: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	105, // 273: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	107, // 274: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	109, // 275: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	111, // 276: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	113, // 277: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	115, // 278: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	117, // 279: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	119, // 280: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	126, // 281: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	128, // 282: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	130, // 283: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	132, // 284: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	134, // 285: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	136, // 286: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	138, // 287: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	140, // 288: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	143, // 289: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	145, // 290: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	147, // 291: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	149, // 292: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	151, // 293: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	153, // 294: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	155, // 295: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	157, // 296: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	159, // 297: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	161, // 298: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	163, // 299: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	165, // 300: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 301: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 302: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 303: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 304: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 305: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 306: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 307: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 308: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	168, // 309: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	182, // 310: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	172, // 311: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	179, // 312: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	174, // 313: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	176, // 314: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	184, // 315: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	59,  // 316: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	249, // [249:317] is the sub-list for method output_type
+	181, // [181:249] is the sub-list for method input_type
 	181, // [181:181] is the sub-list for extension type_name
 	181, // [181:181] is the sub-list for extension extendee
 	0,   // [0:181] is the sub-list for field type_name
@@ -14282,15 +14661,22 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[125].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[127].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[116].OneofWrappers = []any{
+		(*GetRevisionRequest_Site)(nil),
+		(*GetRevisionRequest_EverySite)(nil),
+		(*GetRevisionRequest_DesktopName)(nil),
+		(*GetRevisionRequest_User)(nil),
+		(*GetRevisionRequest_Roster)(nil),
+	}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[128].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[130].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   186,
+			NumMessages:   189,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,6 +22,9 @@ type Source interface {
 // at the site of the node that takes the call. Use At to choose that site.
 func (c *Client) Import(ctx context.Context, name, parent string, source Source) (*apiv1.Image, error) {
 	header := &apiv1.ImportImageRequest_Header{Name: name, Parent: parent, SizeBytes: uint64(source.Size())}
+	if err := Bind(ctx, c, header); err != nil {
+		return nil, err
+	}
 	var answer *apiv1.ImportImageResponse
 	err := c.repeat(ctx, func(func()) error {
 		ctx, cancel := context.WithCancel(ctx)

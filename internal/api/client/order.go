@@ -10,31 +10,83 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-// An Order is a request that changes a desktop. It holds only for the revision of the desktop that its sender has seen.
+// An Order is a request that changes something. It holds only for the revision that its sender has seen.
 type Order interface {
 	proto.Message
-	GetName() string
 	GetSeen() string
 }
 
-// A Finder answers GetDesktop.
-type Finder interface {
-	GetDesktop(context.Context, *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error)
+// A DesktopOrder is an Order for a desktop that exists.
+type DesktopOrder interface {
+	Order
+	GetName() string
 }
 
-// Bind gives an order its desktop's present revision, unless it has one or names no desktop.
-func Bind(ctx context.Context, api Finder, order Order) error {
-	if order.GetSeen() != "" || order.GetName() == "" {
+// A Finder gives revisions.
+type Finder interface {
+	GetDesktop(context.Context, *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error)
+	GetRevision(context.Context, *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error)
+}
+
+// Subject returns what an order is bound to, or nil if that is a desktop or nothing.
+func Subject(order Order) *apiv1.GetRevisionRequest {
+	q := new(apiv1.GetRevisionRequest)
+	switch order := order.(type) {
+	case *apiv1.CreateDesktopRequest:
+		q.Subject = &apiv1.GetRevisionRequest_DesktopName{DesktopName: order.GetName()}
+	case *apiv1.PauseMovesRequest, *apiv1.PushImageRequest, *apiv1.RemoveImageRequest:
+		q.Subject = &apiv1.GetRevisionRequest_EverySite{EverySite: true}
+	case *apiv1.StartDrainRequest, *apiv1.EndDrainRequest:
+		target := order.(interface{ GetTarget() string }).GetTarget()
+		q.Subject = &apiv1.GetRevisionRequest_Site{Site: string(cluster.Node(target).Site())}
+	case *apiv1.SetUplinkRequest, *apiv1.StackImageRequest:
+		q.Subject = &apiv1.GetRevisionRequest_Site{Site: order.(interface{ GetSite() string }).GetSite()}
+	case *apiv1.ImportImageRequest_Header:
+		q.Subject = new(apiv1.GetRevisionRequest_Site)
+	case *apiv1.RevokeTokensRequest:
+		if order.GetTokenId() != "" {
+			return nil
+		}
+		q.Subject = &apiv1.GetRevisionRequest_User{User: order.GetUser()}
+	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest:
+		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
+	default:
 		return nil
 	}
-	answer, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: order.GetName(), WithDeleted: true})
+	return q
+}
+
+// Bind gives an order the present revision of its subject, unless it has one.
+// It leaves the order unbound if the node that would answer runs a release that has no revisions.
+func Bind(ctx context.Context, api Finder, order Order) (err error) {
+	var answer interface{ GetRevision() string }
+	switch named, _ := order.(DesktopOrder); {
+	case order.GetSeen() != "":
+		return nil
+	case Subject(order) != nil:
+		answer, err = api.GetRevision(ctx, Subject(order))
+		if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodePermissionDenied { // as that tells all but admins
+			return nil
+		}
+	case named != nil && named.GetName() != "":
+		answer, err = api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: named.GetName(), WithDeleted: true})
+	default:
+		return nil
+	}
 	if err == nil {
 		m := order.ProtoReflect()
 		m.Set(m.Descriptor().Fields().ByName("seen"), protoreflect.ValueOfString(answer.GetRevision()))
 	}
 	return err
+}
+
+// Overtaken reports whether an order was refused because it came after a later one.
+func Overtaken(err error) bool {
+	_, ok := detail[*apiv1.Overtaken](err)
+	return ok
 }
 
 // bindUnary binds an order once for all its repeats. The caller's message stays as it was, so sending that again is a new order.

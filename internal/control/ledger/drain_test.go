@@ -158,16 +158,3 @@ func TestAPauseThatIsPassedOnLateDoesNotUndoALaterOrder(t *testing.T) {
 	f.do(PauseDelivered{"b", at})
 	require.Empty(t, f.OwedPauses)
 }
-
-func TestASecondCopyOfAPauseDoesNotUndoTheResumeAfterIt(t *testing.T) {
-	f, at, here := newFixture(t, 3).upgraded(), time.Unix(1000, 0), []cluster.Site{"a"}
-	pause := SetPause{Pause: Pause{On: true, Issued: at}, Sites: here, Direct: true}
-	f.do(pause)
-	f.do(SetPause{Pause: Pause{Issued: at.Add(time.Second)}, Sites: here, Direct: true})
-	f.do(pause)
-	require.NoError(t, f.Pause.Err("a"))
-
-	pause.Pause.Issued = at.Add(-time.Second) // a new order, through a node whose clock is behind
-	f.do(pause)
-	require.ErrorIs(t, f.Pause.Err("a"), ErrPaused)
-}

@@ -53,7 +53,7 @@ type batch struct {
 	Commands [][]byte
 	Orders   map[int]Event  `cbor:",omitempty"` // by the place of their commands
 	Desktops map[int]string `cbor:",omitempty"` // the IDs of those that orders are for, likewise
-	Seen     map[int]*Seen  `cbor:",omitempty"` // of those desktops, likewise
+	Seen     map[int]*Seen  `cbor:",omitempty"` // of orders' subjects, likewise
 	Needs    map[int]int    `cbor:",omitempty"` // the versions of novel commands, likewise
 
 	// In batch 0: the entry with which the daemon before joined, this one's release and the version that it speaks, the node's memory, and the sites in its roster.
@@ -141,7 +141,10 @@ func (l *Ledger) Resubmit() {
 		for i, p := range l.queue[:min(len(l.queue), maxBatch)] {
 			if o, ok := p.command.(Order); ok {
 				if p.command, b.Orders[i] = o.Command, o.Event; o.DesktopID != "" {
-					b.Desktops[i], b.Seen[i] = o.DesktopID, o.Seen
+					b.Desktops[i] = o.DesktopID
+				}
+				if o.Seen != nil {
+					b.Seen[i] = o.Seen
 				}
 			}
 			if c, ok := p.command.(novel); ok {

@@ -11,12 +11,17 @@ import (
 type Claim struct {
 	Spec
 	Host, Heir cluster.Node
+	Expected   cluster.Epoch `cbor:",omitempty"` // as in Create
 }
 
 // Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
 type Create struct {
 	Name string
 	Spec Spec
+
+	// Expected, unless zero, is the epoch that the registrar would have granted when the sender looked.
+	// A later one means that the name has had a desktop since, which an operator has erased.
+	Expected cluster.Epoch `cbor:",omitempty"`
 }
 
 func (c Create) apply(t *txn) error {
@@ -38,14 +43,17 @@ func (c Create) apply(t *txn) error {
 	if err := t.place(trial, "", trial.memory(), t.storing(c.Spec, 0)); err != nil {
 		return err
 	}
-	t.Claims[c.Name] = Claim{c.Spec, trial.Host.Node, trial.Heir}
+	if t.Version < revisionsSince {
+		c.Expected = 0
+	}
+	t.Claims[c.Name] = Claim{c.Spec, trial.Host.Node, trial.Heir, c.Expected}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
 }
 
 // Grant is the registrar's answer to a claim: the desktop's first epoch, or zero if the name is taken.
-// A name that is granted after its claim has been dropped is given back, as if its desktop had been deleted.
+// A name that is granted after its claim has been dropped, or later than that expected, is given back, as if its desktop had been deleted.
 type Grant struct {
 	Name, ID string
 	Epoch    cluster.Epoch
@@ -71,7 +79,7 @@ func (c Grant) apply(t *txn) error {
 			return ErrStale
 		case d.Presence == Resident || d.Attempt != nil:
 			return ErrBusy
-		case !claimed:
+		case !claimed, claim.Expected != 0 && c.Epoch > claim.Expected:
 			d.Spec.ID, d.Highest = c.ID, max(d.Highest, c.Epoch)
 			t.bury(d)
 			return nil

@@ -8,14 +8,14 @@ import (
 )
 
 // An order can be held up for any length of time: in a network, in a daemon that is paused, or in the queue of a node that
-// has lost its quorum. By then its sender may have given up, and others may have acted. So an order for a desktop says what its
-// sender saw, and the desktop's record keeps the latest order for each of its aspects. An order is refused if another has
-// since changed an aspect that it depends on. Reboots, failovers and drains are no orders, and cancel none.
+// has lost its quorum. By then its sender may have given up, and others may have acted. So an order says what its sender saw,
+// and the ledger keeps a mark of the latest order for each aspect of a desktop, and for each of the site's settings.
+// An order is refused if another has since changed what it depends on. Reboots, failovers and drains' moves are no orders, and cancel none.
 
 // revisionsSince is the version from which a ledger keeps revisions.
 const revisionsSince = 2
 
-// ErrOvertaken refuses an order for good, since its desktop is no longer as its sender saw it.
+// ErrOvertaken refuses an order for good, since its subject is no longer as its sender saw it.
 var ErrOvertaken = errors.New("has changed since the order was given")
 
 // An Order is a command that someone asked for. Its event is recorded in the same entry, unless the command is refused.
@@ -23,14 +23,13 @@ type Order struct {
 	Command
 	Event Event
 
-	// DesktopID and Seen are set if the event's subject is a desktop. Without Seen, the order holds for that desktop in any state.
-	DesktopID string
-	Seen      *Seen
+	DesktopID string // if the event's subject is a desktop
+	Seen      *Seen  // without which the order holds for its subject in any state
 }
 
-// Seen is what the sender of an order knew of its desktop.
+// Seen is what the sender of an order knew of its subject.
 type Seen struct {
-	Revision uint64
+	Revision uint64    // a desktop's, or the Index of a site's ledger; zero for a site that did not answer
 	At       time.Time `cbor:",omitzero"` // by the clock of the node that answered
 }
 
@@ -47,12 +46,33 @@ const (
 	aspectHardware
 )
 
-// A mark is the latest order that changed an aspect.
+// A mark is the latest order that changed an aspect or a setting.
 type mark struct {
-	Revision uint64    `cbor:"1,keyasint"` // that it gave the desktop
+	Revision uint64    `cbor:"1,keyasint"` // that it gave the desktop or the site
 	Looked   time.Time `cbor:"2,keyasint"` // its Seen.At
 	Digest   uint64    `cbor:"3,keyasint"`
 	Action   string    `cbor:"4,keyasint"`
+	Unseen   bool      `cbor:"5,keyasint,omitempty"` // its sender could not reach the site
+}
+
+func (o Order) mark(revision uint64) mark {
+	return mark{Revision: revision, Looked: o.Seen.At, Digest: o.digest(), Action: o.Event.Action}
+}
+
+func (o Order) digest() uint64 {
+	return hashOf(o.Event.Action + "\n" + o.Event.Detail + "\n" + o.Event.Move)
+}
+
+// repeats reports whether the mark is of the same order, applied since the sender looked.
+func (o Order) repeats(m mark) bool { return m.Revision > o.Seen.Revision && m.Digest == o.digest() }
+
+// yields reports whether the mark was made since the sender looked. By the clock, the mark's sender must also have looked no earlier.
+func (o Order) yields(m mark, byClock bool) bool {
+	return m.Revision > o.Seen.Revision && (!byClock || !m.Looked.Before(o.Seen.At))
+}
+
+func (m mark) refusal(subject string) error {
+	return fmt.Errorf("%s %w, by a %s: look at it again before you repeat the order", subject, ErrOvertaken, m.Action)
 }
 
 // aspects returns the aspect that a command changes, if any, and those that it depends on.
@@ -94,22 +114,12 @@ func (h *History) Discontinued(since *Seen) bool {
 	return since != nil && h.Marks[aspectDeletion].Revision > since.Revision
 }
 
-func (o Order) digest() uint64 {
-	return hashOf(o.Event.Action + "\n" + o.Event.Detail + "\n" + o.Event.Move)
-}
-
-// repeats reports whether the same order has been applied since the sender looked.
-func (o Order) repeats(d *Desktop) bool {
-	changes, _ := aspects(o.Command)
-	return d.Marks[changes].Revision > o.Seen.Revision && d.Marks[changes].Digest == o.digest()
-}
-
 // overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.
 func (o Order) overtaker(d *Desktop) aspect {
 	_, dependsOn := aspects(o.Command)
 	for _, a := range dependsOn {
 		// Requests for moves come unattended and often cross. One whose sender looked first counts as the earlier order.
-		if m := d.Marks[a]; m.Revision > o.Seen.Revision && (a != aspectMove || !m.Looked.Before(o.Seen.At)) {
+		if o.yields(d.Marks[a], a == aspectMove) {
 			return a
 		}
 	}
@@ -121,16 +131,19 @@ func (o Order) Overtaken(d *Desktop) error {
 	if o.DesktopID != "" && o.DesktopID != d.Spec.ID {
 		return fmt.Errorf("desktop %s %w: the name now belongs to another desktop", d.Name, ErrOvertaken)
 	}
-	if o.Seen == nil || o.repeats(d) {
+	if changes, _ := aspects(o.Command); o.Seen == nil || o.repeats(d.Marks[changes]) {
 		return nil
 	}
 	if a := o.overtaker(d); a != 0 {
-		return fmt.Errorf("desktop %s %w, by a %s: look at it again before you repeat the order", d.Name, ErrOvertaken, d.Marks[a].Action)
+		return d.Marks[a].refusal("desktop " + d.Name)
 	}
 	return nil
 }
 
 func (o Order) apply(t *txn) error {
+	if setting := settingOf(o.Command, t.Site); setting != "" {
+		return o.applyToSetting(t, setting)
+	}
 	d := t.Desktop(o.Event.Subject)
 	if t.Version < revisionsSince || d.Presence != Resident || d.Attempt != nil { // a desktop that may be elsewhere refuses the command itself
 		o.Seen = nil
@@ -141,14 +154,15 @@ func (o Order) apply(t *txn) error {
 		}
 		return err
 	}
-	if o.Seen != nil && o.repeats(d) {
+	changes, _ := aspects(o.Command)
+	if o.Seen != nil && o.repeats(d.Marks[changes]) {
 		return nil
 	}
 	if err := t.obey(o.Command, o.Event); err != nil {
 		return err
 	}
-	if changes, _ := aspects(o.Command); changes != 0 && o.Seen != nil {
-		t.mark(d.Name, changes, mark{Revision: d.Revision() + 1, Looked: o.Seen.At, Digest: o.digest(), Action: o.Event.Action})
+	if changes != 0 && o.Seen != nil {
+		t.mark(d.Name, changes, o.mark(d.Revision()+1))
 	}
 	return nil
 }

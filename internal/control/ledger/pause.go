@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -11,9 +10,6 @@ import (
 
 // ErrPaused refuses to copy a desktop, or to open an attempt. The request stays, and waits.
 var ErrPaused = errors.New("moves are paused")
-
-// keptPauses is more orders than operators give while a copy of one can still be on its way.
-const keptPauses = 16
 
 // A Pause is an operator's order that moves stop, or go on. Of two, the one issued later holds.
 type Pause struct {
@@ -33,12 +29,27 @@ func (p Pause) Err(site cluster.Site) error {
 	return fmt.Errorf("%w at site %s by %s (%s)", ErrPaused, site, p.By, p.Reason)
 }
 
+// Event describes the order for a site's history.
+func (p Pause) Event() Event {
+	if p.On {
+		return Event{Action: "moves.pause", Detail: p.Reason}
+	}
+	return Event{Action: "moves.resume", Detail: p.Reason}
+}
+
+// PassedOn returns the order for a site that hears of it from another.
+func (p Pause) PassedOn(to cluster.Site) Order {
+	e := p.Event()
+	e.By.Name, e.Subject = p.By, string(to)
+	return Order{Command: SetPause{Pause: p, Sites: []cluster.Site{to}}, Event: e, Seen: &Seen{At: p.Issued}}
+}
+
 // SetPause gives an order to some sites. This site obeys it if it is one of them, and takes on telling the others.
 type SetPause struct {
 	Pause Pause
 	Sites []cluster.Site
 
-	// Direct means that the operator is waiting for the answer, so that the order is the latest whatever the clocks say.
+	// Direct means that no other site has passed the order on. Unless it is overtaken, it is then the latest whatever the clocks say.
 	Direct bool
 }
 
@@ -46,12 +57,7 @@ func (c SetPause) apply(t *txn) error {
 	for _, site := range c.Sites {
 		order := c.Pause
 		switch {
-		case site == t.Site && slices.Contains(t.ObeyedPauses, order.Issued.UnixNano()):
-			// An order is sent to several nodes if the first is slow, and that one's copy may come after a later order.
 		case site == t.Site && (c.Direct || order.Issued.After(t.Pause.Issued)):
-			if t.Version > firstVersion {
-				t.ObeyedPauses = append([]int64{order.Issued.UnixNano()}, t.ObeyedPauses[:min(len(t.ObeyedPauses), keptPauses-1)]...)
-			}
 			if order.Issued.Before(t.Pause.Issued) {
 				order.Issued = t.Pause.Issued
 			}

@@ -52,8 +52,7 @@ type State struct {
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
 
-	// ObeyedPauses is when the latest orders that this site obeyed were issued. It is replaced, never changed.
-	ObeyedPauses []int64 `cbor:",omitempty"`
+	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 

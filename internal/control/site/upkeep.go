@@ -1,6 +1,7 @@
 package site
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -80,8 +81,12 @@ func (s *orderRunner) paused(from cluster.Node, msg Paused) {
 	if !s.Current() {
 		return
 	}
-	s.Propose(ledger.SetPause{Pause: msg.Pause, Sites: []cluster.Site{s.site()}}, func(err error) {
-		if err == nil {
+	if !msg.Pause.Issued.After(s.ledger.Pause.Issued) {
+		s.Send(from, PausedHeard{msg.Pause.Issued})
+		return
+	}
+	s.Propose(msg.Pause.PassedOn(s.site()), func(err error) {
+		if err == nil || errors.Is(err, ledger.ErrOvertaken) {
 			s.Send(from, PausedHeard{msg.Pause.Issued})
 		}
 	})

@@ -63,7 +63,7 @@ type readdressed struct {
 
 func (f readdressed) apply(v *View) {
 	if m, ok := v.Members[f.Node]; ok {
-		m.Address, m.API = f.Address, f.API
+		m.Address, m.API, m.Readdressed = f.Address, f.API, f.At
 		v.Members[f.Node] = m
 	}
 }

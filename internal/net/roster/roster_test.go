@@ -163,9 +163,9 @@ func TestOnlyALiveAdminsTokenOpensAGateway(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, s.book.View().Credentials, 3)
-	_, err := s.Revoke("admin", r.admin.TokenID().Credential(), "ana")
+	_, err := s.Revoke("admin", r.admin.TokenID().Credential(), "ana", s.Now())
 	require.NoError(t, err)
-	_, err = s.Revoke("other", second.TokenID().Credential(), "ana")
+	_, err = s.Revoke("other", second.TokenID().Credential(), "ana", s.Now())
 	require.ErrorIs(t, err, ErrUnknown)
 
 	v := s.book.View()

@@ -22,6 +22,7 @@ var (
 	ErrInvalid  = errors.New("the node cannot join")
 	ErrTaken    = errors.New("is taken")
 	ErrUnknown  = errors.New("is not in the roster")
+	ErrChanged  = errors.New("has changed since the order was given")
 	ErrBadToken = errors.New("the join token is refused")
 )
 
@@ -180,15 +181,21 @@ func (v *View) checkDistinct(c cluster.Contact) error {
 	return nil
 }
 
-// Readdress changes where a node is reached. It ignores the contact's key.
-func (s Signer) Readdress(c cluster.Contact, by string) error {
+// Now returns a time that is later than every entry so far. An order that carries it undoes none that is signed afterwards.
+func (s Signer) Now() time.Time { return s.book.View().stampAfterAll("").At }
+
+// Readdress changes where a node is reached, unless that has been set since the time that was seen. It ignores the contact's key.
+func (s Signer) Readdress(c cluster.Contact, by string, seen time.Time) error {
 	return s.change(func(v *View) ([]fact, error) {
 		m, ok := v.Members[c.Node]
 		if !ok || v.Removed(c.Node) {
 			return nil, fmt.Errorf("node %s %w", c.Node, ErrUnknown)
 		}
-		if c.DatagramKey = m.DatagramKey; c == m.Contact {
-			return nil, nil
+		if c.DatagramKey = m.DatagramKey; m.Readdressed.After(seen) {
+			if c == m.Contact {
+				return nil, nil
+			}
+			return nil, fmt.Errorf("the address of %s %w: look at it again before you repeat the order", c.Node, ErrChanged)
 		}
 		return []fact{readdressed{v.stampAfterAll(by), c.Node, c.Address, c.API}}, v.checkDistinct(c)
 	})
@@ -228,11 +235,11 @@ func (s Signer) Issue(o pki.Operator, by string) (token string, c Credential, er
 	})
 }
 
-// Revoke ends one of an operator's tokens, or with an empty ID, all. It returns them.
-func (s Signer) Revoke(operator string, id pki.CredentialID, by string) (ended []Credential, err error) {
+// Revoke ends one of an operator's tokens, or with an empty ID, all that were issued up to the time that was seen. It returns them.
+func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen time.Time) (ended []Credential, err error) {
 	err = s.change(func(v *View) (all []fact, _ error) {
 		for _, c := range v.Credentials {
-			if c.Operator != operator || id != "" && c.ID != id {
+			if c.Operator != operator || id != "" && c.ID != id || id == "" && c.At.After(seen) {
 				continue
 			}
 			if ended = append(ended, c); !v.Revoked[c.ID] {

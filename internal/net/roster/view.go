@@ -16,7 +16,8 @@ import (
 // A Member is a node that has joined.
 type Member struct {
 	Applicant
-	Joined Stamp
+	Joined      Stamp
+	Readdressed time.Time // when its addresses were last set, if they have been since
 }
 
 // A Credential describes an operator's token, and gives no power to use it.

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+)
+
+// lookWithin is how long a silent site may hold up an order for every site, such as a pause or a revocation.
+const lookWithin = time.Second
+
+func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	switch subject := q.GetSubject().(type) {
+	case *apiv1.GetRevisionRequest_Site:
+		site, err := s.chooseSite(subject.Site)
+		if err = cmp.Or(s.forming(cmp.Or(site, s.self.Site())), err); err != nil {
+			return nil, err
+		}
+		return s.countAt(ctx, site, q, string(site), func(state *ledger.State) (uint64, error) { return state.Index, nil })
+	case *apiv1.GetRevisionRequest_EverySite:
+		return s.everySiteRevision(ctx), nil
+	case *apiv1.GetRevisionRequest_DesktopName:
+		return s.nameRevision(ctx, q)
+	case *apiv1.GetRevisionRequest_User:
+		return s.tokensRevision(ctx, subject.User)
+	case *apiv1.GetRevisionRequest_Roster:
+		return atSigner(ctx, s, "", peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
+			return revision{at: signer.Now()}.answer(), nil
+		})
+	}
+	return nil, invalid("the call must say what the revision is of")
+}
+
+func (r revision) answer() *apiv1.GetRevisionResponse {
+	return &apiv1.GetRevisionResponse{Revision: r.String()}
+}
+
+// countAt answers with one count, which it reads from a site's ledger once that shows every order that has been answered.
+func (s *server) countAt(ctx context.Context, site cluster.Site, q *apiv1.GetRevisionRequest, key string, count func(*ledger.State) (uint64, error),
+) (_ *apiv1.GetRevisionResponse, err error) {
+	if site != s.self.Site() {
+		return atSite(ctx, s, site, hedgeAfter, peer.GetRevision, q)
+	}
+	if err := s.crowd.admit(ctx, s.current); err != nil {
+		return nil, err
+	}
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	r := revision{map[string]uint64{}, time.Now()}
+	failed := s.read(func(state *ledger.State) { r.counts[key], err = count(state) })
+	return r.answer(), cmp.Or(failed, err)
+}
+
+func (s *server) everySiteRevision(ctx context.Context) *apiv1.GetRevisionResponse {
+	all := revision{map[string]uint64{}, time.Now()}
+	for _, answer := range gather(ctx, s.sites(), lookWithin, func(ctx context.Context, site cluster.Site) (*apiv1.GetRevisionResponse, error) {
+		return s.GetRevision(ctx, &apiv1.GetRevisionRequest{Subject: &apiv1.GetRevisionRequest_Site{Site: string(site)}})
+	}) {
+		if r, _ := parseRevision(answer.value.GetRevision()); answer.err == nil && r != nil {
+			maps.Copy(all.counts, r.counts)
+		}
+	}
+	return all.answer()
+}
+
+// nameRevision counts a name's epochs at its registrar, which alone hears of every desktop that has had it.
+func (s *server) nameRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	name := q.GetDesktopName()
+	var registrar cluster.Site
+	if err := cmp.Or(checkName("desktop", name), s.forming(s.self.Site())); err != nil {
+		return nil, err
+	}
+	s.Site.Do(func() { registrar = cmp.Or(s.Site.Agent.State().Registrar(name), s.self.Site()) })
+	answer, err := s.countAt(ctx, registrar, q, name, func(state *ledger.State) (uint64, error) {
+		if !state.Grants(name) {
+			return 0, unavailable("it has yet to hear from every other site which names are taken: see 'driftdesk status'")
+		}
+		return uint64(state.Desktop(name).Highest), nil
+	})
+	if connect.CodeOf(coded(err)) == connect.CodeUnavailable && len(callerOf(ctx).via) == 0 {
+		err = unavailable("desktop %s cannot be created until site %s can grant its name: %s", name, registrar, client.Message(err))
+	}
+	return answer, err
+}
+
+// tokensRevision is a time that is no earlier than any of the user's tokens, whatever the clock of the node that issued it.
+func (s *server) tokensRevision(ctx context.Context, user string) (*apiv1.GetRevisionResponse, error) {
+	if err := requireUser(user); err != nil {
+		return nil, err
+	}
+	r := revision{at: time.Now()}
+	ctx, cancel := context.WithTimeout(ctx, lookWithin)
+	defer cancel()
+	desktops, _ := s.listDesktops(ctx, s.sites(), user)
+	for _, t := range tokensOf(desktops) {
+		if issued := t.GetIssued().AsTime(); issued.After(r.at) {
+			r.at = issued
+		}
+	}
+	return r.answer(), nil
+}
