@@ -55,4 +55,4 @@ The roster is no ledger, but its entries have times that only rise, and those se
 
 ## Left out
 
-A late `token issue` or `operator add` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.
+A late `token issue` or `operator issue` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.
