@@ -14,9 +14,10 @@ import (
 
 // How much history a desktop keeps. A request is recognised as a repeat for as long as it is kept.
 const (
-	keptMoves  = 12
-	keptStalls = 8
-	keptCurves = 4
+	keptMoves   = 12
+	keptStalls  = 8
+	keptReboots = 4 // among them
+	keptCurves  = 4
 
 	// A move that has ended is also kept for endedFor, however many follow it, so that whoever asked for it can learn how it ended.
 	endedFor  = time.Minute
@@ -136,7 +137,24 @@ func (h *History) end(now time.Time, outcome Outcome, reason string) {
 	}
 }
 
-func (h *History) stall(s Stall) { h.Stalls = keepLast(append(h.Stalls, s), keptStalls) }
+// rebootsKeptSince is the version from which short stalls push out none of the latest reboots.
+const rebootsKeptSince = 2
+
+// stall adds a stall. In a full history it replaces the oldest that is not one of the latest keptReboots reboots.
+func (t *txn) stall(h *History, s Stall) {
+	h.Stalls = append(h.Stalls, s)
+	oldest, reboots := 0, 0
+	for i, s := range slices.Backward(h.Stalls) {
+		if s.Rebooted && reboots < keptReboots && t.Version >= rebootsKeptSince {
+			reboots++
+		} else {
+			oldest = i
+		}
+	}
+	if len(h.Stalls) > keptStalls {
+		h.Stalls = slices.Delete(h.Stalls, oldest, oldest+1)
+	}
+}
 
 func keepLast[T any](s []T, n int) []T { return s[max(len(s)-n, 0):] }
 
@@ -269,7 +287,7 @@ type RecordStall struct {
 
 func (c RecordStall) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
-		d.stall(Stall{Ended: t.now, Length: c.Length, Cause: c.Cause})
+		t.stall(&d.History, Stall{Ended: t.now, Length: c.Length, Cause: c.Cause})
 		return nil
 	})
 }

@@ -148,7 +148,7 @@ func (c Start) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
 		if o := d.Outage; o.Rebooted && !d.Stopped {
 			o.Ended, o.Length = t.now, max(t.now.Sub(o.Ended), 0)
-			d.stall(o)
+			t.stall(&d.History, o)
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
 		return nil

@@ -27,7 +27,7 @@ func downtown(t testing.TB, residents int) fixture {
 		last.Source = sums()
 		last.Destination = last.Source
 		for range keptStalls {
-			d.stall(Stall{Ended: when(), Length: time.Duration(random.Int64N(3e9)), Cause: "its node could not renew its lease"})
+			(&txn{State: f.State}).stall(&d.History, Stall{Ended: when(), Length: time.Duration(random.Int64N(3e9)), Cause: "its node could not renew its lease"})
 		}
 		f.do(Learn{Sighting{Name: fmt.Sprint("visitor-", i), ID: id(), Site: "b", Epoch: 9}})
 	}
