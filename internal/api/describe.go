@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -132,6 +133,9 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	switch a := v.Attempt; {
 	case a != nil:
 		out.State = apiv1.MoveState_MOVE_STATE_CUTOVER
+		if out.InDoubt = v.inDoubt; v.inDoubt {
+			out.Reason = fmt.Sprintf("site %s has not heard how the cutover ended, so the desktop may already run at %s", v.Site, a.To.Site())
+		}
 		if a.Inbound() {
 			out.DestinationReplicas = texts(ledger.NodesOf(a.Replicas))
 		} else if len(p.Destination) == 0 {

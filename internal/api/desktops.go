@@ -19,12 +19,6 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 			return nil, err
 		}
 		v, err := s.view(q.GetName())
-		if v.Desktop != nil && v.Presence == ledger.Resident && !v.hostLive { // any node takes its orders, and this one may lag
-			if err := s.catchUp(ctx); err != nil {
-				return nil, err
-			}
-			v, err = s.view(q.GetName())
-		}
 		if err != nil && (!errors.Is(err, ledger.ErrDeleted) || !q.GetWithDeleted()) {
 			return nil, err
 		}

@@ -20,13 +20,14 @@ const verdictWithin = time.Second
 type view struct {
 	*ledger.Desktop
 	hostLive bool
+	inDoubt  bool          // see site.Agent.InDoubt
 	hosting  site.Hosting  // empty unless this node owns the desktop
 	due      time.Duration // see Config.DueWithin
 	scale    policy.Scale
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
+	return view{d, state.Live(d.Host), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
 }
 
 // likelySites returns where the desktop is copied ahead to, unless it is being moved.
@@ -79,10 +80,11 @@ func (s *server) follow(ctx context.Context, name string, done func(view) (bool,
 
 // awaitVerdict keeps an answer from going back on one that the destination has given. A desktop that is paused under an
 // open attempt may have arrived there, and neither a host that was just cut off nor its site need know yet.
-// After verdictWithin the site is in doubt, and may say so.
+// After verdictWithin the move is in doubt, and its description says so.
 func (s *server) awaitVerdict(ctx context.Context, name string) error {
-	if s.Site.Record(name).Attempt == nil {
-		return nil
+	// Only a desktop's host is sure to know of its attempt, and to have the latest of its orders. While that is down, any node answers.
+	if v, err := s.anyView(name); err != nil || v.Attempt == nil && v.hostLive {
+		return err
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return err

@@ -2486,8 +2486,10 @@ type Move struct {
 	// From its request to its end, or until now. WatchMove leaves this and the next out until the move has ended.
 	Took *durationpb.Duration `protobuf:"bytes,41,opt,name=took,proto3" json:"took,omitempty"`
 	// Unset if its host did not say, as of a move that a later request replaced.
-	TimeSpent     *TimeSpent  `protobuf:"bytes,42,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
-	Punctuality   Punctuality `protobuf:"varint,43,opt,name=punctuality,proto3,enum=driftdesk.v1.Punctuality" json:"punctuality,omitempty"`
+	TimeSpent   *TimeSpent  `protobuf:"bytes,42,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
+	Punctuality Punctuality `protobuf:"varint,43,opt,name=punctuality,proto3,enum=driftdesk.v1.Punctuality" json:"punctuality,omitempty"`
+	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
+	InDoubt       bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2751,6 +2753,13 @@ func (x *Move) GetPunctuality() Punctuality {
 		return x.Punctuality
 	}
 	return Punctuality_PUNCTUALITY_UNSPECIFIED
+}
+
+func (x *Move) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Where a move's time went. The three parts add up to what it took.
@@ -13168,7 +13177,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xa4\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xbf\n" +
 	"\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -13209,7 +13218,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04took\x18) \x01(\v2\x19.google.protobuf.DurationR\x04took\x126\n" +
 	"\n" +
 	"time_spent\x18* \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12;\n" +
-	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\"\xd8\x01\n" +
+	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\x12\x19\n" +
+	"\bin_doubt\x18- \x01(\bR\ainDoubt\"\xd8\x01\n" +
 	"\tTimeSpent\x121\n" +
 	"\x06queued\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06queued\x123\n" +
 	"\asending\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asending\x12-\n" +

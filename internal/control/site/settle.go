@@ -2,6 +2,7 @@ package site
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -42,6 +43,23 @@ func (e *task) settle(leading bool) {
 		e.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}
 	e.alarm.In(taskRepeat)
+}
+
+// InDoubt reports whether a desktop may already run at another site, and this one has waited too long for the verdict.
+// The host that paused it waits for patience.
+func (a *Agent) InDoubt(name string, patience time.Duration) bool {
+	rec := a.ledger.Desktop(name)
+	if rec.Attempt == nil || rec.Attempt.Inbound() {
+		return false
+	}
+	if d := a.desktops[name]; d != nil && d.departure != nil {
+		return d.departure.frozen && a.now().Sub(d.departure.pausedAt) >= patience
+	}
+	if !a.ledger.Live(rec.Host) || rec.Host.Node == a.cfg.Self.Node { // no daemon knows how far the attempt got
+		return !a.Hosting(name).Running
+	}
+	e := a.tasks[name]
+	return e != nil && e.settlement.epoch == rec.Attempt.Epoch && a.now() >= e.settlement.due
 }
 
 // hurry polls the desktop's inbound attempt now, since its source has given up or is waiting.

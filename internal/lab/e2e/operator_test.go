@@ -114,6 +114,7 @@ func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 	w.sprung(trap)
 	w.alarm(north, "waits for the verdict of site south.*declare-lost south.*alice")
 	require.Len(t, d.runs(), 1, "nothing automatic resumes it")
+	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
 
 	require.Contains(t, w.must("site", "declare-lost", "south", "--yes"), "resume at north from the moment of the pause")
 	require.Contains(t, d.ends(id, apiv1.MoveState_MOVE_STATE_FAILED).GetReason(), "lost")

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+// The destination says that the move has arrived, and falls silent before the source can hear of it.
+func TestASourceThatMissedAnArrivalSaysThatItIsInDoubt(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("alice", light())
+	var bootNorth func()
+	var once sync.Once
+	killNorth := func(s step) order {
+		if s.Name == "received Verdict" { // by any of its nodes, each of which waits here
+			once.Do(func() { bootNorth = w.hit(w.Kill, w.Nodes(north)...) })
+		}
+		return order{}
+	}
+	trap := d.trap("received Verdict", killNorth, func(step) {})
+	id := request(d, south)
+	w.sprung(trap)
+	m, err := w.at("south/1").FollowMove(w.soon(), d.name, id, nil)
+	require.NoError(t, err)
+	require.Equal(t, arrived, m.GetState())
+	require.False(t, m.GetInDoubt())
+
+	wakeSouth := w.hit(w.Pause, w.Nodes(south)...)
+	bootNorth()
+	for _, node := range w.Nodes(north) {
+		again, err := w.at(node).RequestMove(w.soon(), &apiv1.RequestMoveRequest{Name: d.name, Id: id, To: string(south)})
+		require.NoError(t, err)
+		require.True(t, again.GetMove().GetInDoubt(), "%v", again)
+	}
+	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
+
+	wakeSouth()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "arrived", w.on("north/1").must("desktop", "show", d.name))
+	})
+}
