@@ -46,7 +46,6 @@ func storedDisk() (image, disk []byte) {
 
 func recordFormats(t *testing.T, file string) {
 	const entries = 2100 // more than a ledger keeps without a snapshot
-	require.NoFileExists(t, file)
 	w := emptyWorld(t)
 	w.raise(testbed.Options{Sites: threeSites(), Loopback: true, Executable: *recordWith})
 	image, content := storedDisk()
@@ -62,7 +61,13 @@ func recordFormats(t *testing.T, file string) {
 	w.must("desktop", "pin", "alice", "--reason", "after the snapshot")
 	w.hit(w.StopDaemon, w.Nodes(south)...) // which writes the standby out
 	w.hit(w.Kill, slices.Concat(w.Nodes(north), w.Nodes(west))...)
+	w.archive(file)
+}
 
+// archive writes the data folders of nodes that are all down to a new file.
+func (w *world) archive(file string) {
+	t := w.t
+	require.NoFileExists(t, file)
 	out, err := os.Create(file)
 	require.NoError(t, err)
 	defer out.Close()
@@ -87,32 +92,45 @@ func (w *world) createStored(name, user string, image, content []byte) *mirror {
 	return disk
 }
 
-func TestEveryStoredFormatStillOpens(t *testing.T) {
+// eachArchive opens every archive in a folder, once it has recorded any that the flags ask for.
+func eachArchive(t *testing.T, dir string, record, open func(*testing.T, string)) {
 	if *recordAs != "" {
-		require.True(t, t.Run("record", func(t *testing.T) { recordFormats(t, filepath.Join(storedDir, *recordAs+".zip")) }))
+		require.True(t, t.Run("record", func(t *testing.T) { record(t, filepath.Join(dir, *recordAs+".zip")) }))
 	}
-	archives, err := filepath.Glob(filepath.Join(storedDir, "*.zip"))
+	archives, err := filepath.Glob(filepath.Join(dir, "*.zip"))
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
 	for _, file := range archives {
-		t.Run(filepath.Base(file), func(t *testing.T) { openStored(t, file) })
+		t.Run(filepath.Base(file), func(t *testing.T) { open(t, file) })
 	}
 }
 
-func openStored(t *testing.T, file string) {
+// unarchive returns a cluster whose nodes are down and have an archive's data folders, and a function for each site that boots it.
+func unarchive(t *testing.T, file string) (w *world, boot map[cluster.Site]func()) {
 	takeTurn(t)
 	archive, err := zip.OpenReader(file)
 	require.NoError(t, err)
 	defer archive.Close()
-	w := emptyWorld(t)
+	w, boot = emptyWorld(t), map[cluster.Site]func(){}
 	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
-	boot := w.hit(w.Kill, w.Nodes("")...)
+	for _, site := range threeSites() {
+		boot[site.Name] = w.hit(w.Kill, w.Nodes(site.Name)...)
+	}
 	for node, settings := range w.nodes {
 		data, err := fs.Sub(archive, string(node))
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(settings.DataDir))
 		require.NoError(t, os.CopyFS(settings.DataDir, data))
 	}
+	return w, boot
+}
+
+func TestEveryStoredFormatStillOpens(t *testing.T) {
+	eachArchive(t, storedDir, recordFormats, openStored)
+}
+
+func openStored(t *testing.T, file string) {
+	w, boot := unarchive(t, file)
 	image, content := storedDisk()
 	var overlays, memories int
 	for _, node := range w.Nodes("") {
@@ -127,7 +145,9 @@ func openStored(t *testing.T, file string) {
 	}
 	require.Equal(t, 6, overlays, "three replicas, and three of the standby")
 	require.Positive(t, memories)
-	boot()
+	for _, site := range boot {
+		site()
+	}
 	w.whole()
 
 	d := w.desktop("alice")

@@ -125,16 +125,21 @@ func TestALostSitesDesktopsAreRecoveredFromTheirStandbys(t *testing.T) {
 	alice.compare()
 
 	wake()
+	w.threeQuit("declared this node's site lost")
+	require.Subset(t, w.having("alice"), w.Nodes(south))
+}
+
+// threeQuit waits until three daemons have ended by themselves, for the given reason.
+func (w *world) threeQuit(reason string) {
 	w.eventually(func(c *assert.CollectT) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		require.Len(c, w.exits, 3)
 		for node, err := range w.exits {
-			assert.ErrorContains(t, err, "declared this node's site lost")
+			assert.ErrorContains(w.t, err, reason)
 			delete(w.exits, node)
 		}
 	})
-	require.Subset(t, w.having("alice"), w.Nodes(south))
 }
 
 // Copying ahead leaves out the blocks that never settle, and sends later ones that do. So the standby's own disk is a mixture when the site ends.

@@ -12,23 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lastRelease is the commit from which an upgrade must work.
-const lastRelease = "5ede9da46014958b78bb1060e11be534de245d28"
+// lastRelease holds the source of the release from which an upgrade must work. See docs/upkeep.md for how it is made.
+const lastRelease = "testdata/release/5ede9da.tar.gz"
 
-var upgradeFrom = flag.String("upgrade-from", "", "the `binary` of the last release, which is otherwise built from the repository's history")
+var upgradeFrom = flag.String("upgrade-from", "", "the `binary` of the last release, which is otherwise built from "+lastRelease)
 
-// lastReleaseBinary returns the path of that release's binary. It skips the test if there is no way to get one.
+// lastReleaseBinary returns the path of that release's binary.
 func lastReleaseBinary(t *testing.T) string {
 	if *upgradeFrom != "" {
 		return *upgradeFrom
 	}
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease+"^{commit}").Run() != nil {
-		t.Skipf("this needs the last release, and the checkout lacks its commit %.7s: run `git fetch --unshallow`, or pass -upgrade-from BINARY", lastRelease)
-	}
 	source := t.TempDir()
-	archive := filepath.Join(source, "source.tar")
-	runIn(t, repository, "git", "archive", "--output", archive, lastRelease)
-	runIn(t, source, "tar", "-xf", archive)
+	runIn(t, ".", "tar", "-xzf", lastRelease, "-C", source)
 	return buildDriftdesk(t, source)
 }
 

@@ -40,7 +40,7 @@ func (d *desktop) commute(ctx context.Context, arrivals *atomic.Int64) {
 	}
 }
 
-// This one needs no history, so it runs in every checkout.
+// This one starts with all that only the present release keeps, such as checkpoints.
 func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
 	upgrade(t, "/proc/self/exe")
 }

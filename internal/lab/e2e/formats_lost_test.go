@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+// Each archive in lostDir is as those in storedDir, of a cluster that has just declared west lost. South has the checkpoints of its desktop.
+const lostDir = "testdata/lost"
+
+func TestEveryStoredFormatOfALostSiteStillOpens(t *testing.T) {
+	eachArchive(t, lostDir, recordLost, openLost)
+}
+
+func recordLost(t *testing.T, file string) {
+	w := emptyWorld(t)
+	w.raise(testbed.Options{Sites: threeSites(), Loopback: true, Executable: *recordWith})
+	image, content := storedDisk()
+	w.must("image", "import", w.write("stored.raw", image), "--name", "stored", "--site", "south")
+	d, began := w.createStored("alice", "ann", image, content).desktop, time.Now()
+	move(d, west)
+	d.checkpointed(south, began)
+	wake := w.hit(w.Pause, w.Nodes(west)...)
+	w.on("north/1").must("site", "declare-lost", "west", "--yes")
+	wake()
+	w.threeQuit("declared this node's site lost")
+	w.hit(w.Kill, slices.Concat(w.Nodes(north), w.Nodes(south))...)
+	w.archive(file)
+}
+
+func openLost(t *testing.T, file string) {
+	w, boot := unarchive(t, file)
+	boot[west]() // while no other site can tell it
+	w.threeQuit("lost says so")
+	boot[north]()
+	boot[south]()
+
+	shell := w.on("north/1")
+	w.api = w.at("north/1")
+	d := w.desktop("alice")
+	d.checkpointed(south, time.Time{})
+	require.Regexp(t, "alice +running +south/", shell.must("desktop", "recover", "alice", "--yes"))
+	require.Equal(t, "ann", d.show().GetUser())
+	_, content := storedDisk()
+	d.open(content).compare()
+	for _, node := range w.Nodes(south) {
+		require.NotRegexp(t, "damaged|corrupt|level=ERROR", w.log(node))
+	}
+}
