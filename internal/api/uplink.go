@@ -22,7 +22,12 @@ func (s *server) SetUplink(ctx context.Context, q *apiv1.SetUplinkRequest) (*api
 	if site != s.self.Site() {
 		return atSite(ctx, s, site, noHedge, peer.SetUplink, q)
 	}
-	if err := s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, CopyAhead: q.CopyAhead}, string(site)); err != nil {
+	if q.Mbit == nil && q.CopyAhead == nil { // a look at the settings is no order
+		err = s.catchUp(ctx)
+	} else {
+		err = s.set(ctx, q, ledger.SetUplink{Mbit: q.Mbit, CopyAhead: q.CopyAhead}, string(site))
+	}
+	if err != nil {
 		return nil, err
 	}
 	set := s.Uplink()

@@ -12,7 +12,7 @@ type SetUplink struct {
 	CopyAhead *bool
 }
 
-func (c SetUplink) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c SetUplink) apply(t *txn) error {
 	if c.Mbit != nil {
 		t.Uplink.Mbit = *c.Mbit
 	}
