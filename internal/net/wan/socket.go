@@ -77,6 +77,20 @@ func useBBR(fd int) error {
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
+// Inside a site, a lost segment is sent again after lanRetransmit and not Linux's 200 ms, which two losses in a row make longer than
+// a desktop may wait for its disk. Its acknowledgement must be sent well before that.
+const lanRetransmit, lanDelayedAck = 20 * time.Millisecond, 10 * time.Millisecond
+
+// shortenTimeouts is for a connection to another node of the site. Linux before 6.15 refuses, which costs only time on a lossy port.
+func shortenTimeouts(tcp *net.TCPConn) {
+	const delayedAckMax = 46 // TCP_DELACK_MAX_US
+	_ = control(tcp, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(lanRetransmit.Microseconds())),
+			unix.SetsockoptInt(fd, unix.IPPROTO_TCP, delayedAckMax, int(lanDelayedAck.Microseconds())))
+	})
+}
+
 // control calls f with a socket's descriptor.
 func control(socket syscall.Conn, f func(fd int) error) error {
 	raw, err := socket.SyscallConn()

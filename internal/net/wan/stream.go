@@ -73,6 +73,9 @@ func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
 	}
+	if to.Node.Site() == t.self.Site() {
+		shortenTimeouts(tcp)
+	}
 	config := t.config.Identity.PeerTLS(func(node cluster.Node) error {
 		if node != to.Node {
 			return fmt.Errorf("the node at %s is %s", to.Address, node)
@@ -113,7 +116,9 @@ func (t *Transport) serve(tcp *net.TCPConn, serial uint64) {
 
 	var from *peer
 	config := t.config.Identity.PeerTLS(func(node cluster.Node) (err error) {
-		from, err = t.peer(node)
+		if from, err = t.peer(node); node.Site() == t.self.Site() {
+			shortenTimeouts(tcp)
+		}
 		return err
 	})
 	config.NextProtos = t.protocols(slices.Sorted(maps.Keys(handlers))...)
