@@ -50,6 +50,11 @@ func (s *State) Ailing(node cluster.Node) bool {
 	return a.Cause != "" && !a.Shared
 }
 
+// SlowPort reports whether a node is ailing for its port's round trip. Whatever else it sends then holds up its desktops' writes.
+func (s *State) SlowPort(node cluster.Node) bool {
+	return s.Ailing(node) && s.Nodes[node].Ailment.Cause == Delayed
+}
+
 // Failing reports whether a node is ailing for long, and is the only one that is. Others then take its place where they can.
 func (s *State) Failing(node cluster.Node) bool {
 	if !s.Nodes[node].Ailment.Lasting {

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -37,6 +38,9 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 	}
 	if m := record.Pending(); m != nil {
 		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held}}
+	}
+	if state.SlowPort(record.Host.Node) {
+		held = cmp.Or(held, "its host has a slow port")
 	}
 	goals := map[target]goal{}
 	for i, p := range record.Routine().Prospects(now, link.Scale, link.OnTime) {

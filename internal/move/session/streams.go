@@ -31,8 +31,13 @@ type Streams struct {
 type stream struct {
 	*wan.Conn
 	to     cluster.Node
-	uplink int64 // its rate when the stream was dialled: TCP's measurements are of no use on another link
+	link   link // when the stream was dialled: TCP's measurements are of no use on another
 	expiry *time.Timer
+}
+
+type link struct {
+	rate     int64
+	slowPort bool
 }
 
 // NewStreams returns a pool that has none.
@@ -41,9 +46,9 @@ func NewStreams(cfg move.Config) *Streams {
 }
 
 func (p *Streams) get(ctx context.Context, to cluster.Node) (*stream, error) {
-	uplink := p.cfg.Link.Settings().Rate
+	now := link{p.cfg.Link.Settings().Rate, p.cfg.Link.SlowPort()}
 	for s := p.take(to, nil); s != nil; s = p.take(to, nil) {
-		if s.Wake() == nil && s.uplink == uplink {
+		if s.Wake() == nil && s.link == now {
 			return s, nil
 		}
 		s.Close()
@@ -54,7 +59,7 @@ func (p *Streams) get(ctx context.Context, to cluster.Node) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stream{Conn: conn, to: to, uplink: uplink}, nil
+	return &stream{Conn: conn, to: to, link: now}, nil
 }
 
 // take removes the given idle stream, or for nil the latest, and returns it if it was there.

@@ -18,6 +18,7 @@ import (
 type Flow struct {
 	link    *Link
 	local   bool
+	users   bool          // it is their traffic, and no transfer
 	inbound bool          // from outside the cluster, if its claim is Outside
 	wake    chan struct{} // the claim may be due sooner
 	closed  chan struct{}
@@ -26,6 +27,7 @@ type Flow struct {
 	mu      sync.Mutex
 	claim   policy.Claim
 	pacer   policy.Pacer
+	port    policy.Port   // while the node's is slow
 	conn    *wan.Conn     // that the pacer knows
 	changed chan struct{} // closed and replaced when a grant comes
 	queued  Queued        // until counted
@@ -34,12 +36,12 @@ type Flow struct {
 
 // Open starts a flow to a node. It asks for nothing until it is told a need, and must be closed.
 // Inside the site, it is always granted.
-func (l *Link) Open(to cluster.Node) *Flow { return l.open(to, false, false) }
+func (l *Link) Open(to cluster.Node) *Flow { return l.open(to, false, false, false) }
 
 // open is Open, or else starts a flow between this node and somewhere outside the cluster.
-func (l *Link) open(to cluster.Node, outside, inbound bool) *Flow {
+func (l *Link) open(to cluster.Node, users, outside, inbound bool) *Flow {
 	f := &Flow{
-		link: l, local: !outside && to.Site() == l.cfg.Self.Site(), inbound: inbound,
+		link: l, local: !outside && to.Site() == l.cfg.Self.Site(), users: users, inbound: inbound,
 		claim: policy.Claim{ID: policy.FlowID{Node: l.cfg.Self, Number: rand.Uint64()}, Outside: outside},
 		wake:  make(chan struct{}, 1), closed: make(chan struct{}), changed: make(chan struct{}), counted: clock.Now(),
 	}
@@ -130,7 +132,14 @@ func (f *Flow) Watch() (policy.Status, <-chan struct{}) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.claim.Status(clock.Now()), f.changed
+	return f.status(clock.Now()), f.changed
+}
+
+func (f *Flow) status(now clock.Time) policy.Status {
+	if f.link.SlowPort() && !f.users {
+		return f.port.Limit(f.claim.Status(now))
+	}
+	return f.claim.Status(now)
 }
 
 // Await returns once the flow may send.
@@ -235,9 +244,14 @@ func (f *Flow) tell(done bool) {
 		stats, _ = f.conn.Stats() // zeros once it is closed
 	}
 	now := clock.Now()
+	if f.link.SlowPort() {
+		f.port.Observe(now, policy.Path(stats))
+	}
 	up, down, via := f.claim.Tell(now, f.pacer.Usage(now, f.claim.Status(now), policy.Path(stats)), done)
 	f.mu.Unlock()
-	up.Sessions = policy.SessionsAt(pace.Share())
+	if up.Sessions = policy.SessionsAt(pace.Share()); f.link.SlowPort() {
+		up.Sessions = 1
+	}
 	if via != "" && !f.inbound {
 		f.link.send(f.link.cfg.Self, up)
 	}

@@ -8,6 +8,7 @@ package uplink
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -48,6 +49,7 @@ type Link struct {
 	users meters
 
 	unanswered *rate.Limiter // of demands
+	slowPort   atomic.Bool
 
 	mu       sync.Mutex
 	up, down policy.Schedule
@@ -67,6 +69,12 @@ func (l *Link) Settings() policy.Uplink {
 	_, settings := l.cfg.Site()
 	return settings
 }
+
+// SetSlowPort says whether this node's own port is slow. While it is, one flow sends at a time, at what the port has to spare.
+func (l *Link) SetSlowPort(slow bool) { l.slowPort.Store(slow) }
+
+// SlowPort returns what SetSlowPort was last told.
+func (l *Link) SlowPort() bool { return l.slowPort.Load() }
 
 // Receive takes a datagram that another node's Link sent.
 func (l *Link) Receive(from cluster.Node, payload []byte) {

@@ -95,7 +95,7 @@ func (l *Link) meterUsers(ctx context.Context) {
 			period := clock.Now().Sub(began)
 			busy = l.users.sweep(func(m *meter) {
 				if m.Read(period); m.flow == nil && m.Scheduled(false) {
-					m.flow = l.open(m.to, m.site == "", m.inbound)
+					m.flow = l.open(m.to, true, m.site == "", m.inbound)
 				}
 				if m.flow != nil {
 					m.flow.Redirect(m.to)
