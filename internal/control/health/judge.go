@@ -130,7 +130,9 @@ func (j *judge) weigh(now clock.Time, mine Vitals, partners []Vitals) ledger.Ail
 		j.ailment = ledger.Ailment{}
 	}
 	for i, s := range signs {
-		if (j.ailment.Cause == "" || j.ailment.Shared) && j.own[i].mostly(ownTicks) {
+		// A slow port's queue overflows, and the loss may be noticed before the delay.
+		explains := s.cause == ledger.Delayed && j.ailment.Cause == ledger.Lossy
+		if (j.ailment.Cause == "" || j.ailment.Shared || explains) && j.own[i].mostly(ownTicks) {
 			j.begin(now, ledger.Ailment{Cause: s.cause, Reading: s.words(mine)}, &j.own[i])
 		} else if j.ailment.Cause == "" && j.shared[i].mostly(sharedTicks) {
 			j.begin(now, ledger.Ailment{Cause: s.cause, Reading: s.words(mine), Shared: true}, &j.shared[i])

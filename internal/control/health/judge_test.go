@@ -54,6 +54,15 @@ func TestANodeThatStandsOutNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestAPortThatIsBothSlowAndLossyCountsAsSlow(t *testing.T) {
+	var b bench
+	lossy := with(func(v *Vitals) { v.Loss, v.Gaps = 0.3, 8 })
+	require.Equal(t, ledger.Lossy, b.hold(2*time.Second, lossy, well, well).Cause)
+	lossy.RoundTrip = 150 * time.Millisecond
+	require.Equal(t, ledger.Delayed, b.hold(2*time.Second, lossy, well, well).Cause)
+	require.True(t, b.hold(lastingAfter, lossy, well, well).Lasting)
+}
+
 func TestWhatPartnersShareIsNeverLasting(t *testing.T) {
 	for name, partners := range map[string][]Vitals{"all": {slow, slow, slow}, "most": {slow, well, slow}, "half": {well, slow}, "none answers": nil} {
 		var b bench

@@ -141,7 +141,7 @@ func (s *Shelf) workFor(sl *slot) func(context.Context, *slot) error {
 			})
 		}
 	case st.duty == leading && st.pushDue():
-		if !sl.putOff.Waits(time.Now(), pace.Strained() && !st.draining && !st.awaited, mostPutOff) {
+		if !sl.putOff.Waits(time.Now(), (pace.Strained() || st.slowPort) && !st.draining && !st.awaited, mostPutOff) {
 			return s.push
 		}
 	case st.duty == leaving && st.id != "" && !st.obsolete() && st.host != "":

@@ -32,6 +32,7 @@ type plan struct {
 	moving bool
 
 	draining bool // this node is about to stop
+	slowPort bool // its own
 
 	host   cluster.Node   // the desktop's host or keeper, if it is up
 	heir   daemon         // that this node passes changes to, if any
@@ -43,7 +44,7 @@ func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up && speaks(n) }
 	slow := func(n cluster.Node) bool { return s.Ailing(n) && !s.Nodes[n].Ailment.OfDisk() } // the WAN is likely quicker
 	m := d.Pending()
-	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self)}
+	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self), slowPort: s.SlowPort(self)}
 	if up(d.Host.Node) {
 		p.host = d.Host.Node
 	}

@@ -104,6 +104,20 @@ func TestFlowsFromTwoSitesQueueAtTheirDestinationAndOutliveItsScheduler(t *testi
 	m.await(second, func(s policy.Status) bool { return s.Rate > 0 && s.Place == 0 })
 }
 
+func TestANodeWithASlowPortSendsOneMoveAtATimeAndSlowly(t *testing.T) {
+	m := newMesh(t)
+	m.links["a/2"].SetSlowPort(true)
+	var flows [2]*Flow
+	for i := range flows {
+		flows[i], _ = m.move("a/2", "c/1", 0)
+		flows[i].Want(policy.Need{Class: policy.MoveClass, Bytes: mib << i, Session: true}, time.Now())
+	}
+	m.await(flows[1], func(s policy.Status) bool { return s.Known && s.Rate == 0 && flows[0].Status().Rate > 0 })
+	require.Less(t, flows[0].Status().Capacity, goodput(5))
+	m.links["a/2"].SetSlowPort(false)
+	m.await(flows[1], func(s policy.Status) bool { return s.Rate > 0 && s.Capacity == goodput(100) })
+}
+
 func TestAFlowNeedsAGrantOnlyBetweenSites(t *testing.T) {
 	m := newMesh(t)
 	m.kill("a/1")
