@@ -30,6 +30,7 @@ func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
 type Warmth struct {
 	changed uint32  // in seconds
 	repeats float32 // as of then
+	whole bool
 	streak  uint8   // changes since the first, in different seconds and none long after the last
 }
 

@@ -15,6 +15,7 @@ func (e *entry) short(total int64) bool { return e.Bytes < carried(total, shortF
 // A flow takes a few round trips to reach its rate, and another to hand it over. One at a time, short flows would leave the
 // link idle for a third of the time, and a queue of them would grow. In a lane, each wastes only that lane's share.
 type lanes struct {
+crowded bool
 	able  int64                         // transfers, of any size, that could use a share
 	ready [classes]int64                // the short ones among them
 	held  [classes]counts[cluster.Site] // and the short ones that their other end has offered nothing
@@ -34,7 +35,7 @@ func (l *lanes) count(flows []*entry, total int64) {
 		case e.Limit == 0:
 			l.held[e.Class].add(e.Peer)
 		}
-		if l.ready[e.Class] >= 2*mostLanes {
+		if l.ready[e.Class] >= 2*kMost {
 			return
 		}
 	}
@@ -44,8 +45,10 @@ func (l *lanes) count(flows []*entry, total int64) {
 // There are a few lanes as soon as any other transfer could use the rest of the link.
 func (l *lanes) of(e *entry) int64 {
 	lanes := (l.ready[e.Class] + l.held[e.Class].of(e.Peer)) / 2
-	if l.able > 1 {
+	if l.crowded {
+lanes = max(lanes, l.able)
+} else if l.able > 1 {
 		lanes = max(lanes, min(l.able, leastLanes))
 	}
-	return min(max(lanes, 1), mostLanes)
+	return min(max(lanes, 1), kMost)
 }

@@ -60,11 +60,22 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 	if p.lanes.count(s.waiting, total); uplink.CopyAhead {
 		p.lanes.count(s.ahead, total)
 	}
+	p.lanes.crowded = uplink.CopyAhead && exceed(s.ahead, int64(kCrowd*float64(carried(total, uplink.OnTime))))
 	p.left = total - p.users.kept(total)
 	return p
 }
 
-func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
+// exceed reports whether the useful ones among some copies ahead come to more than so many bytes.
+func exceed(ahead []*entry, bytes int64) bool {
+	for _, e := range ahead {
+		if bytes -= e.Bytes; e.Spare || bytes < 0 {
+			return !e.Spare
+		}
+	}
+	return false
+}
+
+func (p *plan) full() bool { return p.left < p.total/kFull }
 
 func (p *plan) offerAll(flows []*entry) {
 	for _, e := range flows {
@@ -84,7 +95,7 @@ func (p *plan) offerLate(flows, behind []*entry) {
 
 // offerAhead deals with copies ahead until the link is full.
 func (p *plan) offerAhead(flows []*entry) {
-	if p.place > 0 {
+	if p.place > 0 && !p.lanes.crowded {
 		held := max(p.left-p.total/2, 0) // room for the moves' last deltas, which come too suddenly to make way for
 		p.left -= held
 		defer func() { p.left += held }()
@@ -149,7 +160,7 @@ func (p *plan) lane(e *entry) (rate int64, narrow bool) {
 	case !e.short(p.total):
 		return 0, false
 	case move && e.rank.standing == timely:
-		return max(p.total/p.lanes.of(e), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
+		return max(p.total/p.lanes.of(e), int64(kDue*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
 	}
 	return p.total / p.lanes.of(e), true
 }

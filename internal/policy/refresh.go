@@ -49,6 +49,7 @@ type Refresh struct {
 	prospect   Prospect
 	began, now time.Time // the first look, and the latest
 	looks      int
+	narrow bool
 	left       time.Duration     // until the desktop is expected to leave
 	repeats    [Fleeting]float64 // the most that a page of each tier has had
 
@@ -66,7 +67,7 @@ func (r *Refresh) Look(now time.Time, p Prospect) {
 	watched := now.Sub(r.began)
 	remembered := watched.Seconds() * Faded(watched, r.Scale)
 	for t, chance := range lasting {
-		r.repeats[t] = chanceRepeats - math.Log(chance)*remembered/r.left.Seconds()
+		r.repeats[t] = -kRate*math.Log(chance)*remembered/r.left.Seconds()
 	}
 }
 
@@ -75,11 +76,16 @@ func (r *Refresh) TierOf(w Warmth) Tier {
 	if r.looks < firstLooks && w.recent(r.now) {
 		return Fleeting
 	}
-	return r.Tier(w.Repeats(r.now, r.Scale))
+	return r.Tier(w.Repeats(r.now, r.Scale), w.whole)
 }
 
 // Tier sorts a page that has changed again so many times, as Warmth.Repeats counts them.
-func (r *Refresh) Tier(repeats float64) (t Tier) {
+func (r *Refresh) Tier(repeats float64, whole bool) (t Tier) {
+	if !whole {
+		repeats -= kChance
+	} else {
+		repeats -= kWhole
+	}
 	for t < Fleeting && repeats > r.repeats[t] {
 		t++
 	}
@@ -88,7 +94,8 @@ func (r *Refresh) Tier(repeats float64) (t Tier) {
 
 // Bid returns what to ask for, if a refresh is due. It chooses the tiers that give most for each byte, with a session's own cost counted in.
 func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
-	overhead := float64(r.Memory / sessionPart)
+	overhead := float64(r.Memory)/kSession*math.Pow(min(r.left.Seconds()/r.Scale.Clock(6*Hour).Seconds(),2), kOL)
+	overhead += kSC*r.cost(lack[0].Bytes)
 	if r.phase == Sending {
 		overhead = 1
 	}
@@ -96,12 +103,25 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 	var useful float64
 	for t, a := range lack {
 		sum.Pages, sum.Bytes = sum.Pages+a.Pages, sum.Bytes+a.Bytes
-		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], lastingWeight)
-		enough := sum.Bytes >= max(leastRefresh, r.Memory/refreshPart) || sum.Pages >= refreshPages
-		if share := useful / (float64(sum.Bytes) + overhead); t == 0 || enough && !due || share > bid.Need.Worth {
+		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], kWeight)
+		enough := sum.Bytes >= max(leastRefresh, int64(float64(r.Memory)/kLeast*min(max(1, r.left.Seconds()/r.Scale.Clock(DayTime(kThr)*Minute).Seconds()),32))) || sum.Pages >= refreshPages
+		if share := useful / (max(float64(sum.Bytes), overhead) + (1-kMin)*min(float64(sum.Bytes), overhead)); t == 0 || enough && !due || share > bid.Need.Worth {
 			spare := Tier(t) == Fleeting-1 || r.prospect.Chance < usefulChance
 			bid, due = Bid{Tier(t), Need{Class: AheadClass, Bytes: sum.Bytes, Worth: share, Spare: spare, Session: true}}, enough
 		}
+	}
+	if kWide > 0 && r.phase == Resting && r.narrow {
+		var all int64
+		for t := range Tier(kWide) + 1 {
+			if all += lack[t].Bytes; t > bid.Through && all-bid.Need.Bytes >= max(leastRefresh, r.Memory/refreshPart) {
+				bid.Through, bid.Need.Bytes, bid.Need.Spare, due = t, all, bid.Need.Spare || t == Fleeting-1, true
+				bid.Need.Worth = math.Pow(lasting[t]/lasting[0], kWeight) * float64(all) / (float64(all) + overhead)
+				r.narrow = false
+				break
+			}
+		}
+	} else if r.phase == Resting {
+		r.narrow = true
 	}
 	bid.Need.Worth *= r.worth(r.cost(sum.Bytes))
 	if due = due || r.now.Sub(r.confirmed) >= confirmEvery; r.phase != Sending {
@@ -116,7 +136,7 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 // One that has been late trip after trip counts for more each time, so that the same heavy users do not lose every day.
 func (r *Refresh) worth(cost float64) float64 {
 	owed := min(max(r.prospect.Missed+1-fairAfter, 0), fairAfter)
-	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * (1 << 20) / cost
+	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * math.Pow((1<<20)/cost, kCost)
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby
@@ -124,7 +144,7 @@ func (r *Refresh) worth(cost float64) float64 {
 func (r *Refresh) cost(lacking int64) float64 {
 	p := r.prospect
 	rate := float64(r.sent+lacking+p.UsualBytes) / max(r.now.Sub(r.began)+p.UsualStay, r.Scale.Clock(leastWatched)).Seconds()
-	return float64(lacking+leastRefresh) + rate*r.left.Seconds()
+	return float64(lacking+leastRefresh) + kFW*rate*r.left.Seconds()
 }
 
 // Inquiry returns what to ask for, to learn what a keeper holds.
@@ -153,7 +173,7 @@ func (r *Refresh) Began() time.Time { return r.began }
 
 // NextLook returns when to look again: often early in a stay and near its expected end, and never so often that scans cost much.
 func (r *Refresh) NextLook() time.Time {
-	gap := max(min(r.now.Sub(r.began)/lookPart, r.left/lookPart, r.Scale.Clock(longestLook)), r.scanGap())
+	gap := max(min(r.now.Sub(r.began)/kLP, r.left/kLP, r.Scale.Clock(DayTime(kLL)*Minute)), r.scanGap())
 	switch {
 	case r.phase != Resting:
 		gap = max(gap, queuedLooks*r.scanGap())

@@ -197,6 +197,9 @@ func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
 
 // leaves returns when to have the standby ready. That is somewhat before the usual time, since too late costs more than too early.
 func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) time.Time {
+	if kPrior > 0 && len(precedents) > 0 {
+		precedents = append(slices.Clip(precedents), precedent{after: r.leaves(now, scale, nil).Sub(now), weight: 1})
+	}
 	slices.SortFunc(precedents, func(a, b precedent) int { return cmp.Compare(a.after, b.after) })
 	left := weightOf(precedents) * earlyShare
 	for _, p := range precedents {
@@ -210,7 +213,7 @@ func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) tim
 		early := now.Add(-scale.Clock(lateBy))
 		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
 	}
-	return now.Add(max(r.since().Add(scale.Clock(guessedStay)).Sub(now), scale.Clock(guessedLeft)))
+	return now.Add(max(r.since().Add(scale.Clock(DayTime(kStay*float64(Hour)))).Sub(now), scale.Clock(DayTime(kLeft*float64(Hour)))))
 }
 
 // usualStay returns the means of the stays at this site whose beginning is known.

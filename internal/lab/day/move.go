@@ -95,7 +95,7 @@ func (m *migration) round(bytes float64) {
 	cold := make(choice, len(st.pools))
 	for i := range st.pools {
 		if !typical(w.wall(), math.MaxInt, max(st.pools[i].gap(), time.Second)).Hot(w.wall()) {
-			cold[i] = levels
+			cold[i] = everyHistory
 		}
 	}
 	capacity := min(s.flow.from.uplink.Goodput(), s.flow.to.uplink.Goodput())

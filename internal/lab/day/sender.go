@@ -90,6 +90,7 @@ func (s *sender) proceed() {
 	case s.session == closed && (f.rate > 0 || f.soon && s.request != nil):
 		if s.connected = w.now.Add(f.roundTrip()); s.prospect != nil {
 			s.refresh.Opened()
+			s.desktop.sessions++
 		}
 		s.pass(greeting, f.roundTrip()+ledgerTime)
 	case f.rate == 0:
@@ -181,9 +182,9 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 		choices[tier] = all[tier*len(st.pools):][:len(st.pools)]
 	}
 	for i := range st.pools {
-		for k := range levels {
+		for k := range histories {
 			for tier := s.tierOf(&st.pools[i], k, faded); tier < policy.Fleeting; tier++ {
-				choices[tier][i] = uint8(k + 1)
+				choices[tier][i] |= 1 << k
 			}
 		}
 	}
@@ -196,8 +197,8 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	return choices, lack
 }
 
-func (s *sender) tierOf(p *pool, level int, faded float64) policy.Tier {
-	return s.refresh.Tier(max(p.seen(level)-1, 0) * faded)
+func (s *sender) tierOf(p *pool, history int, faded float64) policy.Tier {
+	return s.refresh.Tier(max(p.seen(history%levels)-1, 0)*faded, history >= levels)
 }
 
 // typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.

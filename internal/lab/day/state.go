@@ -8,13 +8,18 @@ import (
 )
 
 // A pool's pages are told apart by how many scans have seen them change: none, one, and so on, with all the rest in the last level.
-const levels = 5
+// The same levels follow again, for the pages that have been copied ahead whole since they first changed.
+const levels, histories = 5, 2 * 5
 
-type byLevel [levels]float64 // bytes
+type byLevel [histories]float64 // bytes
 
 // A pool is pages that change alike, each at random. Its size is what they take on the link when all are lacking.
 type pool struct {
 	size, perPage float64 // bytes
+
+	// whole says that a page which has changed is sent whole, and not as a small difference. If so, alike is another pool of the same pages, or zero.
+	whole bool
+	alike int
 
 	// How often each second a byte is replaced, so that a copy of it is of no more use, and a page changes without that.
 	replaced, touched float64
@@ -79,7 +84,7 @@ func (s *state) change(i int, first, replaced, touched float64) {
 	for _, r := range s.copies {
 		held := &r.holds[i]
 		held[0] *= 1 - first
-		for k := 1; k < levels; k++ {
+		for k := 1; k < histories; k++ {
 			held[k] *= 1 - replaced
 		}
 		held.rise(touched, touched)
@@ -87,17 +92,27 @@ func (s *state) change(i int, first, replaced, touched float64) {
 }
 
 func (b *byLevel) rise(first, rest float64) {
-	for k := levels - 2; k >= 0; k-- {
-		moved := b[k] * rest
-		if k == 0 {
-			moved = b[k] * first
-		}
-		b[k], b[k+1] = b[k]-moved, b[k+1]+moved
+	for k := levels - 2; k > 0; k-- {
+		b.shift(k, k+1, b[k]*rest)
+		b.shift(levels+k, levels+k+1, b[levels+k]*rest)
+	}
+	b.shift(0, 1, b[0]*first)
+}
+
+func (b *byLevel) shift(from, to int, bytes float64) { b[from], b[to] = b[from]-bytes, b[to]+bytes }
+
+// rewrite takes a share of the pages that have not been sent whole to have changed, and to have been sent so.
+func (b *byLevel) rewrite(share float64) {
+	for k := range levels {
+		b.shift(k, levels+min(k+1, levels-1), b[k]*share)
 	}
 }
 
-func (b *byLevel) sum() (bytes float64) {
-	for _, n := range b {
+func (b *byLevel) sum() float64    { return sum(b[:]) }
+func (b *byLevel) unsent() float64 { return sum(b[:levels]) }
+
+func sum(amounts []float64) (bytes float64) {
+	for _, n := range amounts {
 		bytes += n
 	}
 	return bytes
@@ -142,30 +157,29 @@ func (p *pool) gap() time.Duration {
 	return time.Duration(min(1/(p.replaced+p.touched), 1e9) * float64(time.Second))
 }
 
-// A choice says how many of each pool's levels to send, from the first.
-type choice []uint8
+// A choice says which of each pool's histories to send, a bit for each.
+type choice []uint16
+
+const everyHistory = 1<<histories - 1
 
 // lack returns the bytes and pages of a choice that a copy lacks, or with a nil choice all.
 func (s *state) lack(r *replica, c choice) (bytes, pages float64) {
 	bytes, pages = r.still, r.still/textBytes
 	for i := range s.pools {
 		p := &s.pools[i]
-		for k := range c.levels(i) {
-			lacking := max(p.bytes[k]-r.holds[i][k], 0)
-			bytes, pages = bytes+lacking, pages+lacking/p.perPage
+		var lacking float64
+		for k := range histories {
+			if c.has(i, k) {
+				lacking += max(p.bytes[k]-r.holds[i][k], 0)
+			}
 		}
+		bytes, pages = bytes+lacking, pages+lacking/p.perPage
 	}
 	return bytes, pages
 }
 
-func (c choice) levels(pool int) int {
-	switch {
-	case c == nil:
-		return levels
-	case pool < len(c):
-		return int(c[pool])
-	}
-	return 0
+func (c choice) has(pool, history int) bool {
+	return c == nil || pool < len(c) && c[pool]>>history&1 != 0
 }
 
 // deliver gives a copy so many bytes of a choice, evenly.
@@ -177,8 +191,24 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 	share := min(bytes/lacking, 1)
 	r.still *= 1 - share
 	for i := range s.pools {
-		for k := range c.levels(i) {
-			r.holds[i][k] += share * (s.pools[i].bytes[k] - r.holds[i][k])
+		p, held := &s.pools[i], &r.holds[i]
+		unsent, rewritten := p.bytes.unsent(), 0.0
+		for k := histories - 1; k >= 0; k-- {
+			if !c.has(i, k) {
+				continue
+			}
+			sent := share * max(p.bytes[k]-held[k], 0)
+			if held[k] += sent; p.whole && k > 0 && k < levels {
+				p.bytes.shift(k, levels+k, sent)
+				held.shift(k, levels+k, sent)
+				rewritten += sent
+			}
+		}
+		if p.alike != 0 && rewritten > 0 {
+			s.pools[p.alike].bytes.rewrite(rewritten / unsent)
+			for _, r := range s.copies {
+				r.holds[p.alike].rewrite(rewritten / unsent)
+			}
 		}
 	}
 }
@@ -186,11 +216,11 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 // replace gives a pool another size and other rates.
 func (s *state) replace(i int, next pool) {
 	p := &s.pools[i]
-	for k := range levels {
+	for k := range histories {
 		p.bytes[k] *= next.size / p.size
 		for _, r := range s.copies {
 			r.holds[i][k] *= next.size / p.size
 		}
 	}
-	p.size, p.perPage, p.replaced, p.touched = next.size, next.perPage, next.replaced, next.touched
+	p.size, p.perPage, p.replaced, p.touched, p.whole = next.size, next.perPage, next.replaced, next.touched, next.whole
 }
