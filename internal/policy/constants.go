@@ -50,6 +50,7 @@ const (
 	fairAfter, fairness = 5, 4
 
 	// A page may change again this many times by chance alone, as each does where small writes are scattered over all memory.
+	// One that has been copied ahead whole has no such allowance: sending it twice is dear, and a small write to it can wait.
 	chanceRepeats = 1.5
 
 	// A page's chance of lasting counts to this power. Above 1, a page that is likely to be sent twice also pays for the link's time that it wastes.
@@ -91,7 +92,7 @@ const (
 // The schedule.
 const (
 	// Moves are admitted as if they had this share of the link, since shorter ones will be requested meanwhile.
-	plannedShare = 0.8
+	plannedShare = 0.9
 
 	cutoverTime = 200 * time.Millisecond // from the end of a move's rounds until it has arrived
 
@@ -123,9 +124,9 @@ const (
 	// InquiryBytes is the nominal size of a transfer that has yet to learn what its receiver holds.
 	InquiryBytes = 64 << 10
 
-	// A cutover asks for a part of the link, for its parity and to let the queue drain: what the move had, within these bounds.
+	// A cutover asks for a part of the link, for its parity and to let the queue drain: at most this part, and half of what the move had.
 	// A move has less only in a long queue, where several cut over each second and would hold much of the link idle.
-	cutoverPart, leastCutoverPart = 4, 8
+	cutoverPart = 4
 )
 
 // Finding a link's real rate.
@@ -205,7 +206,8 @@ const (
 	lookPart       = 8                // of the time that a desktop has stayed, or has left, between two looks
 	queuedLooks    = 4                // times less often, while it waits for the link
 
-	// A standby is refreshed once it lacks this many bytes on the link, or this part of the memory's size.
+	// A standby is refreshed once it lacks this many bytes on the link, or this part of the memory's size for each hour
+	// that the desktop should stay, up to a day. So refreshes are few and large until it is about to leave.
 	leastRefresh, refreshPart = 64 << 10, 4096
 
 	refreshPages = 8192        // or this many pages, however little has changed in each: a move would have to read and hash them all

@@ -23,6 +23,14 @@ func (h *Heat) Note(now time.Time, scale Scale, changed iter.Seq[page.Number]) {
 	}
 }
 
+// SentWhole takes a page that has been copied ahead, and not as a small difference.
+func (h *Heat) SentWhole(n page.Number) {
+	if w, changed := h.pages[n]; changed {
+		w.whole = true
+		h.pages[n] = w
+	}
+}
+
 // Of returns a page's history.
 func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
 
@@ -30,8 +38,8 @@ func (h *Heat) Of(n page.Number) Warmth { return h.pages[n] }
 type Warmth struct {
 	changed uint32  // in seconds
 	repeats float32 // as of then
-	whole bool
 	streak  uint8   // changes since the first, in different seconds and none long after the last
+	whole   bool    // it has been copied ahead whole since it first changed
 }
 
 func seconds(t time.Time) uint32 { return uint32(t.Unix()) }

@@ -15,7 +15,6 @@ func (e *entry) short(total int64) bool { return e.Bytes < carried(total, shortF
 // A flow takes a few round trips to reach its rate, and another to hand it over. One at a time, short flows would leave the
 // link idle for a third of the time, and a queue of them would grow. In a lane, each wastes only that lane's share.
 type lanes struct {
-crowded bool
 	able  int64                         // transfers, of any size, that could use a share
 	ready [classes]int64                // the short ones among them
 	held  [classes]counts[cluster.Site] // and the short ones that their other end has offered nothing
@@ -35,20 +34,18 @@ func (l *lanes) count(flows []*entry, total int64) {
 		case e.Limit == 0:
 			l.held[e.Class].add(e.Peer)
 		}
-		if l.ready[e.Class] >= 2*kMost {
+		if l.ready[e.Class] >= 2*mostLanes {
 			return
 		}
 	}
 }
 
 // of returns half of the queue that a flow is in. That includes the flows that wait on its own route, since both ends may be holding them for it.
-// There are a few lanes as soon as any other transfer could use the rest of the link.
-func (l *lanes) of(e *entry) int64 {
+// There are a few lanes as soon as any other transfer could use the rest of the link, and on a crowded link one for each.
+func (l *lanes) of(e *entry, crowded bool) int64 {
 	lanes := (l.ready[e.Class] + l.held[e.Class].of(e.Peer)) / 2
-	if l.crowded {
-lanes = max(lanes, l.able)
-} else if l.able > 1 {
-		lanes = max(lanes, min(l.able, leastLanes))
+	if crowded {
+		lanes = max(lanes, l.able)
 	}
-	return min(max(lanes, 1), kMost)
+	return min(max(lanes, min(l.able, leastLanes), 1), mostLanes)
 }

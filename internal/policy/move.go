@@ -154,7 +154,7 @@ func (m *Move) Need(bytes int64) Need {
 	need := Need{Class: MoveClass, Bytes: bytes, Floor: m.floor(), Session: true}
 	switch whole := m.Link.Capacity; m.phase {
 	case Sprinting:
-		need.Class, need.Floor = CutoverClass, max(need.Floor, whole/kLCut, min(int64(kHad*float64(m.had)), whole/kCut))
+		need.Class, need.Floor = CutoverClass, max(need.Floor, min(m.had/2, whole/cutoverPart))
 	case Paused: // by when others hear of it, RELEASE has left
 		need = Need{Class: CutoverClass}
 	}

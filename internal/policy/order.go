@@ -3,8 +3,7 @@ package policy
 import (
 	"cmp"
 	"container/heap"
-	"math"
-"slices"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -49,7 +48,7 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 			e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e)
 		}
 	}
-	rankMoves(moves, uplink, int64(float64(room)*kPlanned))
+	rankMoves(moves, uplink, int64(float64(room)*plannedShare))
 	slices.SortFunc(s.waiting, compareRanks)
 	s.scratch = moves
 	first, _ := slices.BinarySearchFunc(s.waiting, late, func(e *entry, at standing) int { return cmp.Compare(e.rank.standing, at) })
@@ -72,7 +71,7 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	var bytes int64
 	for _, e := range moves {
 		left := e.slack(uplink).Seconds() / uplink.OnTime.Seconds()
-		e.rank = rank{timely, max(float64(e.Bytes)-kK*float64(carried(e.Screen, e.waited)), float64(e.Bytes)/1000) * max(math.Pow(max(left,0), kUrg), 1/mostUrgency)}
+		e.rank = rank{timely, float64(e.Bytes) * max(left*left*left, 1/mostUrgency)}
 		heap.Push(&kept, e)
 		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
 			largest := heap.Pop(&kept).(*entry)
@@ -89,7 +88,7 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 func (e *entry) lateRank(uplink Uplink, rate int64) rank {
 	r, scale := rank{late, float64(e.Bytes) / (time.Second + e.waited).Seconds()}, uplink.Scale
 	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(screenRepaidIn)))
-	if float64(e.Bytes) <= kSmall*float64(small) || e.waited > scale.Clock(overdueAfter) {
+	if e.Bytes <= small || e.waited > scale.Clock(overdueAfter) {
 		r.standing = pressing
 	}
 	return r

@@ -21,6 +21,10 @@ type plan struct {
 	level int64 // that no user may pass; zero until the first has been dealt with
 	lanes lanes
 
+	// crowded says that the useful copies ahead would take longer than a move may. Idle moments then make
+	// someone late, so the link is kept full at some cost to the moves that are under way.
+	crowded bool
+
 	place    int   // moves so far
 	before   int64 // and their bytes
 	behind   bool  // before now includes the useful copies ahead
@@ -59,14 +63,14 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total)}
 	if p.lanes.count(s.waiting, total); uplink.CopyAhead {
 		p.lanes.count(s.ahead, total)
+		p.crowded = usefulExceed(s.ahead, carried(total, uplink.OnTime))
 	}
-	p.lanes.crowded = uplink.CopyAhead && exceed(s.ahead, int64(kCrowd*float64(carried(total, uplink.OnTime))))
 	p.left = total - p.users.kept(total)
 	return p
 }
 
-// exceed reports whether the useful ones among some copies ahead come to more than so many bytes.
-func exceed(ahead []*entry, bytes int64) bool {
+// usefulExceed reports whether the useful ones among some copies ahead, which are in order, come to more than so many bytes.
+func usefulExceed(ahead []*entry, bytes int64) bool {
 	for _, e := range ahead {
 		if bytes -= e.Bytes; e.Spare || bytes < 0 {
 			return !e.Spare
@@ -75,7 +79,7 @@ func exceed(ahead []*entry, bytes int64) bool {
 	return false
 }
 
-func (p *plan) full() bool { return p.left < p.total/kFull }
+func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
 
 func (p *plan) offerAll(flows []*entry) {
 	for _, e := range flows {
@@ -95,7 +99,7 @@ func (p *plan) offerLate(flows, behind []*entry) {
 
 // offerAhead deals with copies ahead until the link is full.
 func (p *plan) offerAhead(flows []*entry) {
-	if p.place > 0 && !p.lanes.crowded {
+	if p.place > 0 && !p.crowded {
 		held := max(p.left-p.total/2, 0) // room for the moves' last deltas, which come too suddenly to make way for
 		p.left -= held
 		defer func() { p.left += held }()
@@ -160,9 +164,9 @@ func (p *plan) lane(e *entry) (rate int64, narrow bool) {
 	case !e.short(p.total):
 		return 0, false
 	case move && e.rank.standing == timely:
-		return max(p.total/p.lanes.of(e), int64(kDue*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
+		return max(p.total/p.lanes.of(e, p.crowded), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
 	}
-	return p.total / p.lanes.of(e), true
+	return p.total / p.lanes.of(e, p.crowded), true
 }
 
 // answer sends a grant if the flow has asked, if its rate or its nearness is news, or if it seems not to have heard that its turn has come.

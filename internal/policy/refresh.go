@@ -49,7 +49,6 @@ type Refresh struct {
 	prospect   Prospect
 	began, now time.Time // the first look, and the latest
 	looks      int
-	narrow bool
 	left       time.Duration     // until the desktop is expected to leave
 	repeats    [Fleeting]float64 // the most that a page of each tier has had
 
@@ -67,7 +66,7 @@ func (r *Refresh) Look(now time.Time, p Prospect) {
 	watched := now.Sub(r.began)
 	remembered := watched.Seconds() * Faded(watched, r.Scale)
 	for t, chance := range lasting {
-		r.repeats[t] = -kRate*math.Log(chance)*remembered/r.left.Seconds()
+		r.repeats[t] = -math.Log(chance) * remembered / r.left.Seconds()
 	}
 }
 
@@ -79,12 +78,10 @@ func (r *Refresh) TierOf(w Warmth) Tier {
 	return r.Tier(w.Repeats(r.now, r.Scale), w.whole)
 }
 
-// Tier sorts a page that has changed again so many times, as Warmth.Repeats counts them.
+// Tier sorts a page that has changed again so many times, as Warmth.Repeats counts them. Whole says that it has been copied ahead whole.
 func (r *Refresh) Tier(repeats float64, whole bool) (t Tier) {
 	if !whole {
-		repeats -= kChance
-	} else {
-		repeats -= kWhole
+		repeats -= chanceRepeats
 	}
 	for t < Fleeting && repeats > r.repeats[t] {
 		t++
@@ -94,8 +91,7 @@ func (r *Refresh) Tier(repeats float64, whole bool) (t Tier) {
 
 // Bid returns what to ask for, if a refresh is due. It chooses the tiers that give most for each byte, with a session's own cost counted in.
 func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
-	overhead := float64(r.Memory)/kSession*math.Pow(min(r.left.Seconds()/r.Scale.Clock(6*Hour).Seconds(),2), kOL)
-	overhead += kSC*r.cost(lack[0].Bytes)
+	overhead := float64(r.Memory / sessionPart)
 	if r.phase == Sending {
 		overhead = 1
 	}
@@ -103,25 +99,12 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 	var useful float64
 	for t, a := range lack {
 		sum.Pages, sum.Bytes = sum.Pages+a.Pages, sum.Bytes+a.Bytes
-		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], kWeight)
-		enough := sum.Bytes >= max(leastRefresh, int64(float64(r.Memory)/kLeast*min(max(1, r.left.Seconds()/r.Scale.Clock(DayTime(kThr)*Minute).Seconds()),32))) || sum.Pages >= refreshPages
-		if share := useful / (max(float64(sum.Bytes), overhead) + (1-kMin)*min(float64(sum.Bytes), overhead)); t == 0 || enough && !due || share > bid.Need.Worth {
+		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], lastingWeight)
+		enough := sum.Bytes >= r.least() || sum.Pages >= refreshPages
+		if share := useful / (float64(sum.Bytes) + overhead); t == 0 || enough && !due || share > bid.Need.Worth {
 			spare := Tier(t) == Fleeting-1 || r.prospect.Chance < usefulChance
 			bid, due = Bid{Tier(t), Need{Class: AheadClass, Bytes: sum.Bytes, Worth: share, Spare: spare, Session: true}}, enough
 		}
-	}
-	if kWide > 0 && r.phase == Resting && r.narrow {
-		var all int64
-		for t := range Tier(kWide) + 1 {
-			if all += lack[t].Bytes; t > bid.Through && all-bid.Need.Bytes >= max(leastRefresh, r.Memory/refreshPart) {
-				bid.Through, bid.Need.Bytes, bid.Need.Spare, due = t, all, bid.Need.Spare || t == Fleeting-1, true
-				bid.Need.Worth = math.Pow(lasting[t]/lasting[0], kWeight) * float64(all) / (float64(all) + overhead)
-				r.narrow = false
-				break
-			}
-		}
-	} else if r.phase == Resting {
-		r.narrow = true
 	}
 	bid.Need.Worth *= r.worth(r.cost(sum.Bytes))
 	if due = due || r.now.Sub(r.confirmed) >= confirmEvery; r.phase != Sending {
@@ -132,11 +115,17 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 	return bid, due
 }
 
+// least returns the bytes that are worth a session.
+func (r *Refresh) least() int64 {
+	hours := min(max(r.left.Seconds()/r.Scale.Clock(Hour).Seconds(), 1), float64(Day/Hour))
+	return max(leastRefresh, int64(hours*float64(r.Memory/refreshPart)))
+}
+
 // worth returns the trips that a mebibyte should make on time, if the desktop will cost so many bytes in all.
 // One that has been late trip after trip counts for more each time, so that the same heavy users do not lose every day.
 func (r *Refresh) worth(cost float64) float64 {
 	owed := min(max(r.prospect.Missed+1-fairAfter, 0), fairAfter)
-	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * math.Pow((1<<20)/cost, kCost)
+	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * (1 << 20) / cost
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby
@@ -144,7 +133,7 @@ func (r *Refresh) worth(cost float64) float64 {
 func (r *Refresh) cost(lacking int64) float64 {
 	p := r.prospect
 	rate := float64(r.sent+lacking+p.UsualBytes) / max(r.now.Sub(r.began)+p.UsualStay, r.Scale.Clock(leastWatched)).Seconds()
-	return float64(lacking+leastRefresh) + kFW*rate*r.left.Seconds()
+	return float64(lacking+leastRefresh) + rate*r.left.Seconds()
 }
 
 // Inquiry returns what to ask for, to learn what a keeper holds.
@@ -173,7 +162,7 @@ func (r *Refresh) Began() time.Time { return r.began }
 
 // NextLook returns when to look again: often early in a stay and near its expected end, and never so often that scans cost much.
 func (r *Refresh) NextLook() time.Time {
-	gap := max(min(r.now.Sub(r.began)/kLP, r.left/kLP, r.Scale.Clock(DayTime(kLL)*Minute)), r.scanGap())
+	gap := max(min(r.now.Sub(r.began)/lookPart, r.left/lookPart, r.Scale.Clock(longestLook)), r.scanGap())
 	switch {
 	case r.phase != Resting:
 		gap = max(gap, queuedLooks*r.scanGap())

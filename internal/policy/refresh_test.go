@@ -1,10 +1,13 @@
 package policy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // looked returns a refresh of a desktop that came at morning and leaves in so long, after hourly looks until then.
@@ -63,6 +66,26 @@ func TestAPageThatRecursWaitsUntilItsDesktopIsAboutToLeave(t *testing.T) {
 	early, late := looked(stayed, 6*time.Hour, sure), looked(stayed, 10*time.Minute, sure)
 	require.Equal(t, []Tier{0, Fleeting, Fleeting}, []Tier{early.TierOf(once), early.TierOf(hourly), early.TierOf(always)})
 	require.Equal(t, []Tier{0, 0, Fleeting}, []Tier{late.TierOf(once), late.TierOf(hourly), late.TierOf(always)})
+}
+
+func TestAPageThatHasBeenSentWholeIsNotSentAgainOnTheChanceThatItLasts(t *testing.T) {
+	h, r := changedAt(time.Hour), looked(4*time.Hour, 4*time.Hour, sure)
+	once := h.Of(1)
+	h.SentWhole(1)
+	h.SentWhole(2)
+	h.Note(morning.Add(3*time.Hour), 1, slices.Values([]page.Number{1, 2}))
+	require.Equal(t, Tier(0), r.TierOf(once.Changed(morning.Add(3*time.Hour), 1)), "small writes meet by chance")
+	require.Equal(t, Fleeting-1, r.TierOf(h.Of(1)))
+	require.Zero(t, h.Of(2).whole, "it was sent before it had ever changed")
+}
+
+func TestRefreshesAreLargerWhileADesktopHasLongToStay(t *testing.T) {
+	for left, want := range map[time.Duration]bool{time.Minute: true, 2 * time.Hour: true, 8 * time.Hour: false} {
+		_, due := looked(4*time.Hour, left, sure).Bid(lacking(5))
+		require.Equal(t, want, due, left)
+	}
+	_, due := looked(4*time.Hour, 300*day, sure).Bid(lacking(50))
+	require.True(t, due, "it may leave unexpectedly")
 }
 
 func TestDoubtfulPagesAndUnlikelySitesGetOnlySpareTime(t *testing.T) {

@@ -196,24 +196,31 @@ func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
 }
 
 // leaves returns when to have the standby ready. That is somewhat before the usual time, since too late costs more than too early.
+// A guess counts as one more precedent, so that a single odd day is not believed.
 func (r *Routine) leaves(now time.Time, scale Scale, precedents []precedent) time.Time {
-	if kPrior > 0 && len(precedents) > 0 {
-		precedents = append(slices.Clip(precedents), precedent{after: r.leaves(now, scale, nil).Sub(now), weight: 1})
+	guess := r.guess(now, scale)
+	if len(precedents) == 0 {
+		return guess
 	}
+	precedents = append(slices.Clip(precedents), precedent{after: guess.Sub(now), weight: 1})
 	slices.SortFunc(precedents, func(a, b precedent) int { return cmp.Compare(a.after, b.after) })
 	left := weightOf(precedents) * earlyShare
-	for _, p := range precedents {
-		if left -= p.weight; left < 0 {
-			return now.Add(max(p.after, 0))
-		}
-	}
+	i := slices.IndexFunc(precedents, func(p precedent) bool {
+		left -= p.weight
+		return left < 0
+	})
+	return now.Add(max(precedents[i].after, 0))
+}
+
+// guess returns when the desktop is expected to leave, if its trips are left aside.
+func (r *Routine) guess(now time.Time, scale Scale) time.Time {
 	given := map[cluster.Site]DayTime{r.Commute.Home: r.Commute.LeavesHome, r.Commute.Work: r.Commute.LeavesWork}[r.Site]
 	if given > 0 {
 		day := scale.Clock(Day)
 		early := now.Add(-scale.Clock(lateBy))
 		return early.Add(((scale.Clock(given)-time.Duration(early.UnixNano()))%day + day) % day)
 	}
-	return now.Add(max(r.since().Add(scale.Clock(DayTime(kStay*float64(Hour)))).Sub(now), scale.Clock(DayTime(kLeft*float64(Hour)))))
+	return now.Add(max(r.since().Add(scale.Clock(guessedStay)).Sub(now), scale.Clock(guessedLeft)))
 }
 
 // usualStay returns the means of the stays at this site whose beginning is known.

@@ -76,6 +76,14 @@ func TestAUserWhoIsLateIsStillExpected(t *testing.T) {
 	require.Equal(t, usually.Add(day), r.Prospects(now, 1, usual.OnTime)[0].Leaves, "they have taken the day off")
 }
 
+func TestOneLongStayIsNotBelievedAndTwoAre(t *testing.T) {
+	for nights, hours := range map[time.Duration]time.Duration{1: 7, 2: 10} {
+		now := monday.Add(nights*day - 2*time.Hour) // home since 17
+		r := commuted(now)
+		require.Equal(t, now.Add(hours*time.Hour+time.Minute).Truncate(time.Hour), r.Prospects(now, 1, usual.OnTime)[0].Leaves.Truncate(time.Hour))
+	}
+}
+
 func TestACommutesTimesServeUntilTripsHaveShownOthers(t *testing.T) {
 	commute := Commute{Home: "home", Work: "work", LeavesHome: 6 * Hour}
 	fresh := &Routine{Site: "home", Commute: commute}

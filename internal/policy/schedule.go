@@ -106,7 +106,7 @@ func (s *Schedule) attend(e *entry) {
 func (s *Schedule) Idle() bool { return len(s.flows) == 0 }
 
 // appetite returns the rate that the flow would use, if nothing held it back.
-func (e *entry) appetite() int64 { return int64(float64(e.Bytes)/kLook) + e.Floor }
+func (e *entry) appetite() int64 { return int64(float64(e.Bytes)/lookahead.Seconds()) + e.Floor }
 
 func (e *entry) use() int64 { return min(e.Limit, e.appetite()) }
 

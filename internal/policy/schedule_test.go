@@ -174,6 +174,32 @@ func TestCopyingAheadYieldsAtOnceAndObeysItsSwitch(t *testing.T) {
 	require.Equal(t, b.whole(), b.rate(0))
 }
 
+func TestOnlyALinkWithTimeToSpareKeepsRoomForMoves(t *testing.T) {
+	granted := func(each int64, spare bool) (move, all int64) {
+		b := newBench(usual)
+		demands := []Demand{demand(0, MoveClass, 3*mib)}
+		for flow := range uint64(20) {
+			d := demand(flow+1, AheadClass, each)
+			d.Spare = spare
+			demands = append(demands, d)
+		}
+		b.after(0, demands...)
+		for flow := range uint64(len(demands)) {
+			all += b.rate(flow)
+		}
+		return b.rate(0), all
+	}
+	whole := goodput(usual.Rate)
+	move, all := granted(1000*mib, false)
+	require.Equal(t, whole/mostLanes, move)
+	require.Equal(t, whole, all)
+	for each, spare := range map[int64]bool{100 * mib: false, 1000 * mib: true} {
+		move, all = granted(each, spare)
+		require.Equal(t, whole/leastLanes, move)
+		require.Equal(t, move+whole/2, all)
+	}
+}
+
 func TestWhatAFlowCannotUseGoesToTheNext(t *testing.T) {
 	b := newBench(usual)
 	first := demand(0, MoveClass, 100*mib)

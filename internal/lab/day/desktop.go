@@ -23,7 +23,6 @@ type desktop struct {
 	screen int64   // bytes a second, to a user who waits
 	whole  float64 // bytes of a first visit
 
-	sessions int
 	state    state
 	site     *site
 	previous *site
@@ -129,7 +128,6 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == to })
 	d.state.copyAt(d.site, 0)
 	d.state.forget()
-	defer d.diagReset()
 	d.end(report.Arrived, "")
 	d.routine.Hints = slices.DeleteFunc(d.routine.Hints, func(h policy.Hint) bool { return h.Site == to.name })
 	d.routine.Site, d.routine.Trips = to.name, policy.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)

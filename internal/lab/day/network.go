@@ -76,7 +76,7 @@ func (f *flow) roundTrip() time.Duration { return 2 * (f.from.delay + f.to.delay
 // warmUp returns the time that a new session loses, at the flow's rate, while its window grows.
 func (f *flow) warmUp() time.Duration {
 	doublings := math.Log2(float64(f.rate) * f.roundTrip().Seconds() / firstWindow)
-	return time.Duration(float64(f.roundTrip()) * policy.KWarm * max(doublings-1, 0))
+	return time.Duration(float64(f.roundTrip()) * max(doublings-1, 0))
 }
 
 func (n *network) want(now clock.Time, f *flow, need policy.Need, since clock.Time) {

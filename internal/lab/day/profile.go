@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 const (
@@ -71,9 +70,9 @@ func poolsOf(p workload.Profile) []pool {
 		scattered *= 1 - p.HotPercent/100
 	}
 	pools := []pool{
-		memoryPool:  {size: pages * perPage, perPage: perPage, replaced: scattered * rewrites, touched: scattered, whole: policy.KRec > 0, alike: touchPool},
+		memoryPool:  {size: pages * perPage, perPage: perPage, replaced: scattered * rewrites, touched: scattered, whole: true, alike: touchPool},
 		touchPool:   {size: pages * page.Size, perPage: perTouch, replaced: scattered * perTouch / page.Size, touched: scattered},
-		overlayPool: {size: blocks * perBlock, perPage: perBlock, whole: policy.KDisk > 0},
+		overlayPool: {size: blocks * perBlock, perPage: perBlock, whole: true},
 	}
 	if p.HotDrift > 0 { // each page that the hot set leaves is sent once
 		pools[touchPool].replaced += hot / time.Duration(p.HotDrift).Seconds() * hotPageBytes / pools[touchPool].size
@@ -85,7 +84,7 @@ func poolsOf(p workload.Profile) []pool {
 	// A write covers a run of blocks. The likeliest runs lie apart, until they would be a good part of the overlay.
 	written, run := p.DiskWriteKiBS*1024/page.Size, max((p.DiskWriteKiB[0]+p.DiskWriteKiB[1])/2*1024/page.Size, 1)
 	rest := bands(p.Zipf, blocks, math.Floor(blocks/run/4), func(width, share float64) {
-		pools = append(pools, pool{size: width * run * perBlock, perPage: perBlock, whole: policy.KDisk > 0, replaced: written * (1 - newWrites) * share / (width * run)})
+		pools = append(pools, pool{size: width * run * perBlock, perPage: perBlock, whole: true, replaced: written * (1 - newWrites) * share / (width * run)})
 	})
 	pools[overlayPool].replaced = written * (newWrites + (1-newWrites)*rest) / blocks
 	return pools

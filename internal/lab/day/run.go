@@ -3,7 +3,6 @@ package day
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -46,7 +45,6 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 		}
 		r.standIns[d] = newStandIn(r.world, i, d, size, o.ScreenKbitS)
 	}
-	defer diagPrint()
 	return r.report, r.play(ctx)
 }
 
@@ -83,23 +81,6 @@ func (r *run) playPhase(phase *scenario.Phase) {
 		}
 		for _, request := range r.plan.Requests(phase, r.day*phase.Repeat+repeat) {
 			r.schedule(phase, request)
-		}
-		if diag && r.lastDay() && phase.Shaped {
-			var last report.Traffic = before["downtown"]
-			var line string
-			for i := range 9 {
-				w.after(phase.Length*time.Duration(i+1)/8, func() {
-					t := r.traffic()["downtown"]
-					b := t.UpBytes - last.UpBytes
-					if phase.Name == "night" || phase.Name == "morning" {
-						b = t.DownBytes - last.DownBytes
-					}
-					line += fmt.Sprintf(" %.0f", 100*float64(b)/(phase.Length.Seconds()/8)/float64(w.sites["downtown"].uplink.Rate))
-					if last = t; i == 8 {
-						fmt.Fprintln(os.Stderr, phase.Name, "use", line)
-					}
-				})
-			}
 		}
 		w.runUntil(began.Add(phase.Length), func() bool { return r.pending == 0 || r.options.Days > 1 && phase.Shaped })
 		entry := report.Phase{Name: phase.Name, Length: report.Millis(w.now.Sub(began)), Links: r.traffic()}
@@ -172,34 +153,7 @@ func (r *run) schedule(phase *scenario.Phase, q scenario.Request) {
 	w.after(q.At, func() {
 		move := &request{to: destination()}
 		entry.From, entry.To = string(d.site.name), string(move.to.name)
-		early := -1.0
-var floor, lacked, ahead float64
-		if diag && entry.Measured && move.to != d.site {
-			s := d.senderTo(move.to)
-			s.scan()
-			floor, ahead = d.diagFloor(), float64(s.refresh.SentAhead())
-			lacked, _ = d.state.lack(s.replica, nil)
-			w.after(phase.Length-q.At, func() {
-				if d.pending == move {
-					early = move.bytes
-					if s.round != nil && s.session == open {
-						s.flow.progress(w.now)
-						early += s.round.bytes - s.flow.left
-					}
-				}
-			})
-		}
 		move.ended = func(outcome report.Outcome, reason string) {
-			if diag && entry.Measured {
-				k := fmt.Sprint(phase.Name, " ", entry.Group, " ", outcome == report.Arrived && w.now.Sub(move.asked) <= w.due)
-				if diagRows[k] == nil {
-					diagRows[k] = &diagRow{}
-				}
-				row := diagRows[k]
- if early < 0 { early = move.bytes }
- row.early += early
-				row.n, row.floor, row.ahead, row.lacked, row.move, row.sessions = row.n+1, row.floor+floor, row.ahead+ahead, row.lacked+lacked, row.move+move.bytes, row.sessions+float64(d.sessions)
-			}
 			entry.Outcome, entry.Reason, entry.Took = outcome, reason, report.Millis(w.now.Sub(move.asked))
 			entry.Pauses, entry.WireBytes = move.pauses, uint64(move.bytes)
 			r.report.Moves, r.pending = append(r.report.Moves, entry), r.pending-1

@@ -90,7 +90,6 @@ func (s *sender) proceed() {
 	case s.session == closed && (f.rate > 0 || f.soon && s.request != nil):
 		if s.connected = w.now.Add(f.roundTrip()); s.prospect != nil {
 			s.refresh.Opened()
-			s.desktop.sessions++
 		}
 		s.pass(greeting, f.roundTrip()+ledgerTime)
 	case f.rate == 0:

@@ -87,7 +87,7 @@ func (s *standIn) churn(c *scenario.Churn, recurEvery time.Duration) {
 		return
 	}
 	if _, known := s.recurring[c]; !known {
-		s.recurring[c] = st.add(pool{size: recurs, perPage: st.pools[memoryPool].perPage, spread: 1 / recurEvery.Seconds(), whole: policy.KRec > 0, born: recurs / c.Over.Seconds()})
+		s.recurring[c] = st.add(pool{size: recurs, perPage: st.pools[memoryPool].perPage, spread: 1 / recurEvery.Seconds(), whole: true, born: recurs / c.Over.Seconds()})
 	}
 	st.pools[s.recurring[c]].until = until
 }

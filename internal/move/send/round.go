@@ -106,7 +106,9 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 	if err != nil {
 		return err
 	}
-	s.mirror.TakeBased(based)
+	if s.mirror.TakeBased(based); round.Ahead {
+		s.source.NoteAhead(parcel)
+	}
 	remembered := make(chan struct{})
 	defer close(remembered)
 	defer t.remember(parcel) // while it is encoded
