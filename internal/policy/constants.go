@@ -92,12 +92,12 @@ const (
 // The schedule.
 const (
 	// Moves are admitted as if they had this share of the link, since shorter ones will be requested meanwhile.
-	plannedShare = 0.9
+	plannedShare = 0.8
 
 	cutoverTime = 200 * time.Millisecond // from the end of a move's rounds until it has arrived
 
-	// A move counts as at most so many times shorter for being nearly due.
-	mostUrgency = 1000.0
+	// A move counts as at most so many times shorter for being nearly due. It does so this long before, since even a small one takes that in a queue.
+	mostUrgency, urgentBefore = 1000.0, time.Second
 
 	dueMargin   = 2 // a lane is widened to so many times the rate that would only just make its move on time
 	starvedPart = 4 // of the link, that a starved move takes from those that can be on time

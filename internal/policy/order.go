@@ -70,8 +70,8 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	var kept largestFirst
 	var bytes int64
 	for _, e := range moves {
-		left := e.slack(uplink).Seconds() / uplink.OnTime.Seconds()
-		e.rank = rank{timely, float64(e.Bytes) * max(left*left*left, 1/mostUrgency)}
+		left := max(e.slack(uplink)-urgentBefore, 0).Seconds() / uplink.OnTime.Seconds()
+		e.rank = rank{timely, float64(e.Bytes) * max(left*left, 1/mostUrgency)}
 		heap.Push(&kept, e)
 		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
 			largest := heap.Pop(&kept).(*entry)

@@ -50,9 +50,9 @@ func TestAScreenMakesALateMoveWorthFinishing(t *testing.T) {
 }
 
 func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
-	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, time.Minute), waiting(1, commuter, 0)))
-	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, commuter, 0)))
-	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 14*time.Minute), waiting(1, commuter, 0)), "it is too late for that")
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, time.Minute), waiting(1, 2*commuter, 0)))
+	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, 2*commuter, 0)))
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 14*time.Minute), waiting(1, 2*commuter, 0)), "it is too late for that")
 }
 
 func TestLateMovesNeitherStarveNorMakeOthersLate(t *testing.T) {
