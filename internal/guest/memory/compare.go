@@ -80,10 +80,11 @@ func (t *ComparingTracker) update(n page.Number, content []byte) bool {
 	return true
 }
 
-// Read implements Tracker. It reads the copy: in the region, a page could change,
+// Visit implements Tracker. It reads the copy: in the region, a page could change,
 // be read, and change back between two scans.
-func (t *ComparingTracker) Read(first page.Number, dst []byte) error {
-	if err := t.region.checkRun(first, len(dst)); err != nil {
+func (t *ComparingTracker) Visit(first page.Number, count int, use func([]byte)) error {
+	size := count * page.Size
+	if err := t.region.checkRun(first, size); err != nil {
 		return err
 	}
 	t.mu.RLock()
@@ -91,7 +92,7 @@ func (t *ComparingTracker) Read(first page.Number, dst []byte) error {
 	if t.seen == nil {
 		return os.ErrClosed
 	}
-	copy(dst, t.seen[first.Offset():])
+	use(t.seen[first.Offset():][:size])
 	return nil
 }
 

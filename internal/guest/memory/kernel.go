@@ -135,8 +135,10 @@ func (v part) scan() (written []page.Number, _ error) {
 	return written, err
 }
 
-// Read implements Tracker.
-func (t *KernelTracker) Read(first page.Number, dst []byte) error { return t.region.Peek(first, dst) }
+// Visit implements Tracker.
+func (t *KernelTracker) Visit(first page.Number, count int, use func([]byte)) error {
+	return t.region.Visit(first, count, use)
+}
 
 // Reset implements Tracker.
 func (t *KernelTracker) Reset() error {

@@ -130,7 +130,7 @@ func TestTrackersAgree(t *testing.T) {
 			},
 			"guest reads": func(t *rapid.T) {
 				n, content := anyPage.Draw(t, "n"), make([]byte, page.Size)
-				require.NoError(t, kernel.Read(n, content))
+				require.NoError(t, kernel.Visit(n, 1, func(run []byte) { copy(content, run) }))
 				require.True(t, bytes.Equal(content, guest[n.Offset():][:page.Size]))
 			},
 			"daemon writes": func(t *rapid.T) {
@@ -178,7 +178,7 @@ func TestCopyConvergesWhileGuestWrites(t *testing.T) {
 	round := func() {
 		for tracker, copied := range copies {
 			for _, n := range scan(t, tracker) {
-				require.NoError(t, tracker.Read(n, copied[n.Offset():][:page.Size]))
+				require.NoError(t, tracker.Visit(n, 1, func(p []byte) { copy(copied[n.Offset():], p) }))
 			}
 		}
 	}

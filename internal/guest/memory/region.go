@@ -115,6 +115,11 @@ func (r *Region) Peek(first page.Number, dst []byte) error {
 	return r.access(first, len(dst), func(run []byte) { copy(dst, run) })
 }
 
+// Visit is Peek with no copy. The pages are only for reading, until use returns.
+func (r *Region) Visit(first page.Number, count int, use func([]byte)) error {
+	return r.access(first, count*page.Size, use)
+}
+
 // Read copies whole pages into dst. Holes stay holes.
 func (r *Region) Read(first page.Number, dst []byte) error {
 	if err := r.checkRun(first, len(dst)); err != nil {

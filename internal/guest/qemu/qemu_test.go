@@ -137,7 +137,7 @@ func (v vm) copyTo(next vm) {
 	require.NoError(v, err)
 	content := make([]byte, page.Size)
 	for _, n := range written {
-		require.NoError(v, v.Tracker().Read(n, content))
+		require.NoError(v, v.Tracker().Visit(n, 1, func(p []byte) { copy(content, p) }))
 		require.NoError(v, next.Memory().Write(n, content))
 	}
 }

@@ -199,7 +199,7 @@ func (r *rig) round(from, to guest.Guest) int {
 	require.NoError(r, err)
 	content := make([]byte, page.Size)
 	for _, n := range written {
-		require.NoError(r, from.Tracker().Read(n, content))
+		require.NoError(r, from.Tracker().Visit(n, 1, func(p []byte) { copy(content, p) }))
 		require.NoError(r, to.Memory().Write(n, content))
 		to.Tracker().Wrote(n, content)
 	}

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -30,17 +31,21 @@ type Machine struct {
 
 	mu   sync.Mutex
 	tree *hashtree.Tree // as of the last scan; nil when any page may differ
+
+	scanned scanned
 }
 
 // Hold keeps the memory readable, even after the process has ended, until release is called. It fails if it is too late.
 func (m *Machine) Hold() (release func(), ok bool) { return m.holders.RUnlock, m.holders.TryRLock() }
 
 // Sum returns the hash under which a tree of memory holds a page.
-func Sum(content []byte) page.Hash {
-	if h := page.Sum(content); h != page.Zero {
-		return h
+func Sum(content []byte) page.Hash { return inMemory(page.Sum(content)) }
+
+func inMemory(h page.Hash) page.Hash {
+	if h == page.Zero {
+		return page.Absent
 	}
-	return page.Absent
+	return h
 }
 
 // Scan returns the hashes of the memory, at a cost that follows what the guest has written since the last Scan.
@@ -50,11 +55,16 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	defer m.mu.Unlock()
 	tree := m.tree
 	m.tree = nil
+	m.scanned.replace(hashed{})
 	dirty, err := m.Tracker().Scan()
-	if err == nil && tree == nil {
-		tree, err = m.hashAll(m.Tracker().Read)
-	} else if err == nil {
-		err = hashInto(tree, dirty, m.Tracker().Read)
+	switch {
+	case err != nil:
+	case tree == nil:
+		tree, err = m.hashAll(m.Tracker().Visit)
+	case m.scanned.takes(len(dirty)):
+		err = m.hashAndKeep(tree, dirty)
+	default:
+		err = hashInto(tree, dirty, m.Tracker().Visit)
 	}
 	if err != nil {
 		return nil, err
@@ -63,15 +73,53 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	return tree.Clone(), nil
 }
 
+// KeepScanned says whether what scans find is about to be read. They then keep it for ReadHashed, which takes RAM.
+func (m *Machine) KeepScanned(on bool) { m.scanned.want(on) }
+
+func (m *Machine) hashAndKeep(tree *hashtree.Tree, numbers []page.Number) error {
+	p := hashed{numbers, make([]page.Hash, len(numbers)), page.Borrow(len(numbers))}
+	if err := parallel.Chunks(len(numbers), hashChunk, func(from, to int) error {
+		return m.copyAndHash(numbers[from:to], p.hashes[from:to], p.content[from*page.Size:to*page.Size])
+	}); err != nil {
+		return err
+	}
+	for i, n := range numbers {
+		tree.Set(n, p.hashes[i])
+	}
+	m.scanned.replace(p)
+	return nil
+}
+
+// ReadHashed is Read, and also gives the hashes of what it has read. That is at least as new as the last Scan.
+func (m *Machine) ReadHashed(numbers []page.Number, hashes []page.Hash, buf []byte) error {
+	for i, n := range numbers {
+		if dst := page.At(buf, i); !m.scanned.read(n, dst, &hashes[i]) {
+			if err := m.copyAndHash(numbers[i:i+1], hashes[i:i+1], dst); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Read fills buf with the given pages, which are ascending.
 func (m *Machine) Read(numbers []page.Number, buf []byte) error {
-	return readRuns(numbers, buf, m.Tracker().Read)
+	return visitPages(numbers, m.Tracker().Visit, func(i int, content []byte) { copy(page.At(buf, i), content) })
+}
+
+// copyAndHash hashes the copies, since the guest may go on writing.
+func (m *Machine) copyAndHash(numbers []page.Number, hashes []page.Hash, buf []byte) error {
+	err := m.Read(numbers, buf)
+	for i := range numbers {
+		hashes[i] = Sum(page.At(buf, i))
+	}
+	return err
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Peek) }
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Visit) }
 
-func (m *Machine) hashAll(read func(page.Number, []byte) error) (*hashtree.Tree, error) {
+func (m *Machine) hashAll(visit visitor) (*hashtree.Tree, error) {
 	numbers, err := m.Memory().Data()
 	if err != nil {
 		return nil, err
@@ -79,7 +127,7 @@ func (m *Machine) hashAll(read func(page.Number, []byte) error) (*hashtree.Tree,
 	tree := hashtree.New(m.Memory().Pages())
 	for some := range slices.Chunk(numbers, hashPiece) {
 		piece := pace.Begin()
-		err := hashInto(tree, some, read)
+		err := hashInto(tree, some, visit)
 		if piece.End(); err != nil {
 			return nil, err
 		}
@@ -105,6 +153,24 @@ func (m *Machine) Settle() error {
 // Fill writes pages, given ascending with their content end to end, into a guest that has never run.
 // Once it has settled, they are read back and hashed.
 func (m *Machine) Fill(numbers []page.Number, buf []byte) error {
+	return m.fill(numbers, buf, func() error { return hashInto(m.tree, numbers, m.Memory().Visit) })
+}
+
+// FillHashed is Fill for content that the caller has just hashed. What is read back is compared with that, which costs far less than hashing it.
+func (m *Machine) FillHashed(numbers []page.Number, hashes []page.Hash, buf []byte) error {
+	return m.fill(numbers, buf, func() error {
+		return visitPages(numbers, m.Memory().Visit, func(i int, back []byte) {
+			if bytes.Equal(back, page.At(buf, i)) {
+				m.tree.Set(numbers[i], inMemory(hashes[i]))
+			} else {
+				m.tree.Set(numbers[i], Sum(back))
+			}
+		})
+	})
+}
+
+// fill calls rehash, with the lock, if the guest has settled.
+func (m *Machine) fill(numbers []page.Number, buf []byte, rehash func() error) error {
 	err := parallel.Chunks(len(numbers), fillChunk, func(from, to int) error {
 		return m.write(numbers[from:to], buf[from*page.Size:to*page.Size])
 	})
@@ -120,7 +186,7 @@ func (m *Machine) Fill(numbers []page.Number, buf []byte) error {
 		m.Tracker().Wrote(numbers[from], buf[from*page.Size:to*page.Size])
 	}
 	defer m.tree.Root() // now, so that the freeze has only its own pages to rehash
-	return hashInto(m.tree, numbers, m.Memory().Peek)
+	return rehash()
 }
 
 // write leaves holes for pages of zeros.
@@ -154,27 +220,30 @@ func (m *Machine) Tree() *hashtree.Tree {
 	return m.tree.Clone()
 }
 
-func readRuns(numbers []page.Number, buf []byte, read func(page.Number, []byte) error) error {
-	for from, to := range page.Runs(numbers) {
-		if err := read(numbers[from], buf[from*page.Size:to*page.Size]); err != nil {
+// A visitor is the Visit of a region, or of its tracker.
+type visitor func(first page.Number, count int, use func([]byte)) error
+
+// visitPages calls use with each of the pages, and its index.
+func visitPages(numbers []page.Number, visit visitor, use func(i int, content []byte)) error {
+	var from, to int
+	each := func(run []byte) {
+		for i := from; i < to; i++ {
+			use(i, page.At(run, i-from))
+		}
+	}
+	for from, to = range page.Runs(numbers) {
+		if err := visit(numbers[from], to-from, each); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func hashInto(tree *hashtree.Tree, numbers []page.Number, read func(page.Number, []byte) error) error {
+// hashInto hashes pages where they lie. A copy would first wait for RAM, which the hash does while it works.
+func hashInto(tree *hashtree.Tree, numbers []page.Number, visit visitor) error {
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), hashChunk, func(from, to int) error {
-		buf := page.Borrow(hashChunk)
-		defer page.Return(buf)
-		if err := readRuns(numbers[from:to], buf, read); err != nil {
-			return err
-		}
-		for i := from; i < to; i++ {
-			hashes[i] = Sum(page.At(buf, i-from))
-		}
-		return nil
+		return visitPages(numbers[from:to], visit, func(i int, content []byte) { hashes[from+i] = Sum(content) })
 	})
 	for i, n := range numbers {
 		tree.Set(n, hashes[i])

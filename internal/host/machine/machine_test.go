@@ -98,8 +98,13 @@ func TestTheTreeFollowsMemoryThroughAnArrivalAndARun(t *testing.T) {
 		require.NoError(t, m.Settle())
 		require.NoError(t, m.Fill(want.change(t)))
 		require.Equal(t, want.root(), m.Tree().Root())
+		numbers, content := want.change(t)
+		require.NoError(t, m.FillHashed(numbers, sums(content, page.Sum), content))
+		require.Equal(t, want.root(), m.Tree().Root())
 
+		written := []page.Number{0}
 		for range 4 {
+			m.KeepScanned(rapid.Bool().Draw(t, "keep"))
 			numbers, content := want.change(t)
 			for i, n := range numbers {
 				require.NoError(t, p.region.Write(n, page.At(content, i)))
@@ -118,8 +123,25 @@ func TestTheTreeFollowsMemoryThroughAnArrivalAndARun(t *testing.T) {
 			got := make([]byte, len(content))
 			require.NoError(t, m.Read(numbers, got))
 			require.True(t, bytes.Equal(content, got))
+
+			numbers = append(numbers, rapid.SampledFrom(written).Draw(t, "an earlier page"))
+			written = append(written, numbers...)
+			got, hashes := make([]byte, len(numbers)*page.Size), make([]page.Hash, len(numbers))
+			require.NoError(t, m.ReadHashed(numbers, hashes, got))
+			require.Equal(t, sums(got, Sum), hashes)
+			for i, n := range numbers {
+				require.True(t, bytes.Equal(bytes.Repeat(want[n:n+1], page.Size), page.At(got, i)))
+			}
 		}
 	})
+}
+
+func sums(content []byte, sum func([]byte) page.Hash) []page.Hash {
+	hashes := []page.Hash{}
+	for p := range slices.Chunk(content, page.Size) {
+		hashes = append(hashes, sum(p))
+	}
+	return hashes
 }
 
 func TestAnAuditTrustsNoEarlierHash(t *testing.T) {

@@ -78,7 +78,7 @@ func (in *intake) apply(ctx context.Context, st protocol.Step) error {
 		case b.Volume == protocol.Disk:
 			err = in.feed(ctx, pages, st.Urgent)
 		case guest != nil:
-			err, late, borrowed = guest.Fill(pages.Numbers, pages.Content), append(late, pages), append(borrowed, pages.Content)
+			err, late, borrowed = guest.FillHashed(pages.Numbers, pages.Hashes, pages.Content), append(late, pages), append(borrowed, pages.Content)
 		default:
 			borrowed = append(borrowed, pages.Content)
 			in.standby.Put(pages.Numbers, pages.Hashes, pages.Content)

@@ -108,6 +108,7 @@ func (s *Source) Guest() *machine.Machine { return s.guest }
 func (s *Source) Hurry(on bool) {
 	if s.guest != nil {
 		s.shadow.Hurry(on)
+		s.guest.KeepScanned(on)
 	}
 }
 
@@ -160,17 +161,13 @@ func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(poli
 	return selected
 }
 
-// read returns pages end to end in a borrowed buffer, with their hashes. It hashes what it has read, since the desktop may have written after the scan.
+// read returns pages end to end in a borrowed buffer, with their hashes. Those are of what it has read, which may be newer than the scan.
 func (s *Source) read(ctx context.Context, v protocol.Volume, numbers []page.Number) ([]page.Hash, []byte, error) {
 	hashes, content := make([]page.Hash, len(numbers)), page.Borrow(len(numbers))
 	return hashes, content, parallel.Chunks(len(numbers), readChunk, func(from, to int) error {
 		buf := content[from*page.Size : to*page.Size]
 		if v == protocol.Memory {
-			err := s.guest.Read(numbers[from:to], buf)
-			for i := range to - from {
-				hashes[from+i] = machine.Sum(page.At(buf, i))
-			}
-			return err
+			return s.guest.ReadHashed(numbers[from:to], hashes[from:to], buf)
 		}
 		return s.cfg.Site.ReadReplica(ctx, s.overlay, func(st *store.Store) error {
 			blocks, err := st.Get(numbers[from:to])
