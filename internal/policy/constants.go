@@ -190,7 +190,9 @@ const (
 	loadLead = time.Second // by which that should be done before the rounds are
 
 	// Each round sends the hottest pages again, so one that only waits for the load takes at least idleRound.
-	shortestRound, idleRound = 10 * time.Millisecond, 200 * time.Millisecond
+	// It takes up to longestIdleRound if that keeps its work to a part of the time, since the load needs the cores.
+	shortestRound, idleRound       = 10 * time.Millisecond, 200 * time.Millisecond
+	longestIdleRound, idleWorkPart = time.Second, 32
 
 	// A page's streak of changes is forgotten after this long without one, and counts up to this many.
 	coolAfter, longestStreak = 10 * time.Minute, 5
@@ -238,6 +240,8 @@ const (
 
 	// The wait between attempts lets in a cancel or a newer request, which the ledger takes only while none is open. It grows with each.
 	betweenAttempts, attemptBackoff = 30 * time.Millisecond, 100 * time.Millisecond
+
+	sprintAcross = 3 // the first waits between attempts; the later ones are too long to hold a part of the link for
 
 	betweenPauses = 500 * time.Millisecond // keeps a user from feeling two pauses as one
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A Phase is how far a move has come. An attempt is open from Attempting to Paused.
+// A Phase is how far a move has come. An attempt is open from Attempting to Paused, except between two that one run of sprints spans.
 //
 //	Copying -> Attempting <-> Sprinting
 //	   ^            |            |
@@ -66,6 +66,9 @@ type sprints struct {
 	changed int64         // bytes, since then
 	calm    bool          // the path allowed a lull as the last one left
 	before  time.Duration // the work of the last, if the next follows at once
+
+	prepared bool // both sites had opened the attempt as the last one left
+	between  bool // that has closed, and the next is yet to be opened
 }
 
 // Phase returns the move's phase.
@@ -87,6 +90,12 @@ func (m *Move) Observe(o Outlook) {
 // Next returns what to do now, or the reason for which the move is refused. Prepared says that both sites
 // have opened the attempt, and settled that the receiver has applied all that was sent.
 func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
+	if s := &m.sprints; s.between && (!m.nearlyFits() || m.outpaced) {
+		m.phase, s.between = Retrying, false
+	} else if s.between && now.After(m.retry) {
+		m.opened, s.between = now, false
+		return OpenAttempt, nil
+	}
 	if m.phase == Retrying && now.After(m.retry) {
 		m.phase = Copying
 	}
@@ -116,6 +125,7 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 	if m.phase != Sprinting {
 		m.phase, *s = Sprinting, sprints{began: now}
 	}
+	s.prepared = prepared
 	if s.calm = prepared && m.calm(waited); s.calm && m.lull(waited) && m.spent(s.before) {
 		m.phase = Paused
 		return Pause
@@ -145,7 +155,11 @@ func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
 	if m.phase == Paused {
 		wait = max(wait, betweenPauses)
 	}
-	m.phase, m.retry, m.failed, m.sought = Retrying, now.Add(wait), m.failed+1, m.sought+now.Sub(m.opened)
+	// An attempt that only ran out of time leaves the sprints going. A break would lose all that they have gained.
+	if m.sprints.between = m.phase == Sprinting && m.sprints.prepared && m.failed < sprintAcross; !m.sprints.between {
+		m.phase = Retrying
+	}
+	m.retry, m.failed, m.sought, m.opened = now.Add(wait), m.failed+1, m.sought+now.Sub(m.opened), now
 	return nil
 }
 
@@ -164,7 +178,7 @@ func (m *Move) Need(bytes int64) Need {
 // NextRound returns the earliest time for the round after the one observed, unless the receiver has its memory loaded by then.
 func (m *Move) NextRound(loading bool) time.Time {
 	if loading && !m.Loaded {
-		return m.At.Add(idleRound)
+		return m.At.Add(min(max(idleRound, time.Duration(m.Pages)*pageWork*idleWorkPart), longestIdleRound))
 	}
 	return m.At.Add(shortestRound)
 }

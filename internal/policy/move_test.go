@@ -48,6 +48,44 @@ func TestAMoveGoesThroughItsPhases(t *testing.T) {
 	require.ErrorContains(t, s.Stayed(s.now, mostPauses, errors.New("READY was late")), "20 pauses left the desktop where it was; the last: READY was late")
 }
 
+func TestSprintsGoOnWhileALapsedAttemptIsReplaced(t *testing.T) {
+	s, lapsed := &script{t: t, now: morning}, errors.New("no moment came")
+	require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
+	for range sprintAcross {
+		require.Equal(t, SendSprint, s.step(mib/8, true, false))
+		require.NoError(t, s.Stayed(s.now, 0, lapsed))
+		closed := s.now
+		for action := s.step(4096, false, true); action != OpenAttempt; action = s.step(4096, false, true) {
+			require.Equal(t, SendSprint, action)
+		}
+		require.Greater(t, s.now.Sub(closed), betweenAttempts, "a cancel needs the gap")
+		require.Equal(t, CutoverClass, s.Need(0).Class)
+	}
+	require.Equal(t, SendSprint, s.step(mib/8, true, false))
+	require.NoError(t, s.Stayed(s.now, 0, lapsed))
+	require.Equal(t, SendRound, s.step(4096, false, true), "it has held its part of the link for long enough")
+}
+
+func TestSprintsStopForADestinationThatDeclinesOrABurstBetweenAttempts(t *testing.T) {
+	for prepared, bytes := range map[bool]int64{false: 4096, true: 50 * mib} {
+		s := &script{t: t, now: morning}
+		require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
+		require.Equal(t, SendSprint, s.step(mib/8, prepared, false))
+		require.NoError(t, s.Stayed(s.now, 0, errors.New("closed")))
+		require.Equal(t, SendRound, s.step(bytes, false, true))
+		require.Equal(t, Retrying, s.Phase())
+	}
+}
+
+func TestRoundsThatWaitForTheLoadAreRarerForMorePages(t *testing.T) {
+	for pages, want := range map[int]time.Duration{100: idleRound, 2000: 640 * time.Millisecond, 10000: longestIdleRound} {
+		var m Move
+		m.Observe(Outlook{At: morning, Pages: pages})
+		require.Equal(t, want, m.NextRound(true).Sub(morning))
+		require.Equal(t, shortestRound, m.NextRound(false).Sub(morning))
+	}
+}
+
 func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := &script{t: t, now: morning}

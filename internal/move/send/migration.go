@@ -125,6 +125,8 @@ func (m *migration) act(stopGauge func()) error {
 		return m.sprint()
 	case action == policy.Pause:
 		return m.freeze()
+	case m.policy.Short(): // it is no runaway, and the gauge's scans would cost as much as its rounds
+		stopGauge()
 	}
 	return m.round()
 }

@@ -102,7 +102,10 @@ func (t *transfer) encodeNow(v protocol.Volume, numbers []page.Number, sent *shi
 
 // dispatch sends a step as datagrams with parity. Inside a site, where nothing is lost, the stream is quicker.
 func (m *migration) dispatch(st protocol.Step, pages int) error {
-	t, s, live := m.transfer, m.transfer.sender, m.attempt.live
+	t, s, live := m.transfer, m.transfer.sender, m.transfer.session.Context()
+	if m.policy.Phase() == policy.Paused { // an earlier sprint is of use to the next attempt too
+		live = m.attempt.live
+	}
 	leaves, work := time.Now(), policy.ReceiverWork(pages)
 	if s.to.site == s.mover.cfg.Self.Site() {
 		t.session.Expect(st.Seq, leaves.Add(work), nil)
