@@ -52,7 +52,9 @@ func (in *intake) apply(ctx context.Context, st protocol.Step) error {
 	if in.arrived {
 		return errors.New("a step came after the desktop had arrived")
 	}
-	if !st.Urgent && st.Seal == nil {
+	if st.Urgent || st.Seal != nil {
+		defer pace.Urgent()()
+	} else {
 		defer pace.Begin().End()
 	}
 	if st.Load {

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -98,15 +99,10 @@ func (m *migration) freeze() error {
 		return err
 	}
 	took.Lap("pause")
-	if err := s.mirror.Scan(true); err != nil {
-		return err
-	}
-	took.Lap("scan")
-	sent, err := m.rush(m.seal)
+	sent, err := m.sendLastDelta(took)
 	if err != nil {
 		return err
 	}
-	took.Lap("encode")
 	s.log.Debug("sending the last delta", "epoch", a.epoch, "took", took, "pages", sent.pages, "bytes", sent.bytes,
 		"rtt", m.policy.Path.RTT, "rate", m.policy.Link.Capacity, "forecast", m.policy.Freeze())
 	t.flow.Want(m.policy.Need(0), time.Now())
@@ -114,6 +110,17 @@ func (m *migration) freeze() error {
 	<-a.live.Done()
 	t.keep(sent)
 	return nil
+}
+
+func (m *migration) sendLastDelta(took *move.Laps) (shipment, error) {
+	defer pace.Urgent()()
+	s := m.transfer.sender
+	if err := s.mirror.Scan(true); err != nil {
+		return shipment{}, err
+	}
+	took.Lap("scan")
+	defer took.Lap("encode")
+	return m.rush(m.seal)
 }
 
 // seal returns the source's checksums for a last delta, or nil if the desktop may have resumed: its pages may then be newer than the sums.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
@@ -23,13 +24,20 @@ func (m *migration) sprint() error {
 	m.want()
 	t.sender.tracker.round(t.plan.lacking)
 	began := time.Now()
-	sent, err := m.rush(nil)
-	if err != nil {
+	if err := m.sendSprint(); err != nil {
 		return err
 	}
-	t.keep(sent)
 	m.busy = time.Since(began)
 	return clock.Sleep(t.session.Context(), time.Until(m.policy.Sprinted(time.Now(), m.gone, m.busy)))
+}
+
+func (m *migration) sendSprint() error {
+	defer pace.Urgent()()
+	sent, err := m.rush(nil)
+	if err == nil {
+		m.transfer.keep(sent)
+	}
+	return err
 }
 
 // A shipment is what one call of rush has sent.

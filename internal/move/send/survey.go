@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/source"
@@ -18,6 +19,9 @@ func (m *migration) survey(ctx context.Context) (err error) {
 	t, s := m.transfer, m.transfer.sender
 	if err := m.checkpoint(ctx); err != nil {
 		return err
+	}
+	if m.policy.Phase() == policy.Sprinting {
+		defer pace.Urgent()()
 	}
 	if err := s.mirror.Scan(m.policy.Short()); err != nil {
 		return err
