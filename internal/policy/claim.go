@@ -57,6 +57,10 @@ func (s Status) Opens(open int64, share float64) bool {
 	return s.Rate > 0 || s.Soon() && open <= cmp.Or(SessionsAt(share), mostSessions)
 }
 
+// OpensEarly reports whether a move of so many bytes may open its session before it has heard of its place.
+// A longer one would gain little by that, and might then hold the session through a long wait.
+func OpensEarly(bytes, capacity int64) bool { return bytes < carried(capacity, shortMove) }
+
 // InsideSite is the standing of a flow between two nodes of a site, which needs no grant.
 var InsideSite = Status{Known: true, Rate: LANRate, Capacity: LANRate, Ceiling: LANRate}
 

@@ -53,6 +53,9 @@ type Need struct {
 
 	// Replaces is the number of its node's copy ahead that a forecast move would take over, and so would not wait for. It changes no grant's rate.
 	Replaces uint64 `cbor:",omitempty"`
+
+	// Blocks says that moves or boots, whose deadlines it does not know, are waiting for the flow. It then never waits for copying ahead.
+	Blocks bool `cbor:",omitempty"`
 }
 
 // A FlowID names a flow.

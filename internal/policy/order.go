@@ -84,11 +84,11 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 }
 
 // lateRank ranks a move that will be late whatever it gets. It leaves the link to copies that keep others on time,
-// unless it is small, its user's screen would soon have cost as much, or it has waited long. Each waits in proportion to its size.
+// unless it is small, others wait for it, its user's screen would soon have cost as much, or it has waited long. Each waits in proportion to its size.
 func (e *entry) lateRank(uplink Uplink, rate int64) rank {
 	r, scale := rank{late, float64(e.Bytes) / (time.Second + e.waited).Seconds()}, uplink.Scale
 	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(screenRepaidIn)))
-	if e.Bytes <= small || e.waited > scale.Clock(overdueAfter) {
+	if e.Bytes <= small || e.Blocks || e.waited > scale.Clock(overdueAfter) {
 		r.standing = pressing
 	}
 	return r

@@ -42,6 +42,13 @@ func TestAMoveThatCannotBeOnTimeWaitsOnlyForUsefulCopies(t *testing.T) {
 	require.Equal(t, OnLink(useful.Bytes, b.whole()), b.granted[0].Wait)
 }
 
+func TestALayerThatMovesWaitForGoesBeforeCopiesAheadHoweverLongItTakes(t *testing.T) {
+	layer := waiting(0, 256*mib, time.Hour)
+	layer.Blocks = true
+	require.EqualValues(t, 0, first(t, layer, demand(1, AheadClass, 500*mib)))
+	require.EqualValues(t, 1, first(t, layer, waiting(1, heavyDay, 0)))
+}
+
 func TestAScreenMakesALateMoveWorthFinishing(t *testing.T) {
 	move, useful := waiting(0, 400*mib, time.Hour), demand(1, AheadClass, 500*mib)
 	require.EqualValues(t, 1, first(t, move, useful))

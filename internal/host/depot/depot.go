@@ -80,7 +80,7 @@ func (s *scheduled) Write(p []byte) (int, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, starveAfter)
 	defer cancel()
-	s.flow.Want(policy.Need{Class: s.class, Bytes: nominalFetch, Spare: s.class == policy.AheadClass}, s.since)
+	s.flow.Want(policy.Need{Class: s.class, Bytes: nominalFetch, Spare: s.class == policy.AheadClass, Blocks: s.class == policy.MoveClass}, s.since)
 	if err := s.flow.Write(ctx, s.Conn, p); err != nil {
 		return 0, err
 	}
