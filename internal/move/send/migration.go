@@ -55,7 +55,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 	return nil
 }
 
-// connect opens a session once the move's turn is near. A few moves of each node do so at once, and release lets another do that.
+// connect opens a session once the move's turn is near. A few short moves of each node do so at once, and release lets another do that.
 func (m *migration) connect(ctx, turn context.Context) (release func(), err error) {
 	t, s := m.transfer, m.transfer.sender
 	known := s.mirror.Known()
@@ -64,8 +64,12 @@ func (m *migration) connect(ctx, turn context.Context) (release func(), err erro
 	} else {
 		t.want(m.policy.Need(policy.InquiryBytes))
 	}
+	var early chan struct{}
+	if known && policy.OpensEarly(t.plan.bytes()+t.plan.later, t.capacity()) {
+		early = s.mover.early
+	}
 	select {
-	case s.mover.early <- struct{}{}:
+	case early <- struct{}{}:
 		release = func() { <-s.mover.early }
 	default:
 		turn, cancel := context.WithDeadlineCause(turn, s.refresh.NextLookOfMove(t.plan.made, t.flow.Status().Wait), errReplan)
@@ -73,6 +77,9 @@ func (m *migration) connect(ctx, turn context.Context) (release func(), err erro
 		if err := t.queue(turn, func(status policy.Status) bool { return status.Opens(s.mover.sessions.Load(), pace.Share()) }); err != nil {
 			return release, err
 		}
+	}
+	if !known { // it has the session either way, and may learn that it has little to send
+		t.want(m.policy.Need(policy.InquiryBytes))
 	}
 	exact, err := t.connect(ctx, ctx, known && t.nearEnd())
 	if err == nil && (!exact || t.plan.sends != nil || time.Since(t.plan.made) > policy.ShortestLook) {
