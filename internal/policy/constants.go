@@ -46,8 +46,12 @@ const (
 	passingChance = 0.3 // that a user stops at a site that they are coming closer to
 	usefulChance  = 0.5 // below which a copy goes only if the link has nothing better to do
 
-	// After this many late trips in a row, each one more makes a desktop's copies worth so many times as much.
-	fairAfter, fairness = 5, 4
+	// Each late trip in a row makes a desktop's copies worth a little more, so that users who cost about the same take turns, which is free.
+	missedWeight = 1.1
+
+	// A much dearer user's turn makes several others late. It comes after turnAfter trips and up to turnSpread more,
+	// so that not all have theirs on one day. From then on each late trip makes the copies worth turnWeight times as much.
+	turnAfter, turnSpread, turnWeight = 5, 5, 4
 
 	// A page may change again this many times by chance alone, as each does where small writes are scattered over all memory.
 	// One that has been copied ahead whole has no such allowance: sending it twice is dear, and a small write to it can wait.

@@ -124,8 +124,9 @@ func (r *Refresh) least() int64 {
 // worth returns the trips that a mebibyte should make on time, if the desktop will cost so many bytes in all.
 // One that has been late trip after trip counts for more each time, so that the same heavy users do not lose every day.
 func (r *Refresh) worth(cost float64) float64 {
-	owed := min(max(r.prospect.Missed+1-fairAfter, 0), fairAfter)
-	return r.prospect.Chance * math.Pow(fairness, float64(owed)) * (1 << 20) / cost
+	p := r.prospect
+	owed := math.Pow(missedWeight, float64(min(p.Missed, turnAfter))) * math.Pow(turnWeight, float64(min(p.Turns, turnAfter)))
+	return p.Chance * owed * (1 << 20) / cost
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby

@@ -47,11 +47,13 @@ func TestTheCheapestDayGoesFirstAndNotTheSmallestRefresh(t *testing.T) {
 
 func TestAUserWhoIsAlwaysLateGetsATurn(t *testing.T) {
 	light := worthOf(t, looked(4*time.Hour, 4*time.Hour, sure), lacking(200))
-	heavy := func(missed int) float64 {
-		return worthOf(t, looked(4*time.Hour, 4*time.Hour, Prospect{Chance: 1, Missed: missed}), lacking(1000))
+	worth := func(mibs int64, missed, turns int) float64 {
+		return worthOf(t, looked(4*time.Hour, 4*time.Hour, Prospect{Chance: 1, Missed: missed, Turns: turns}), lacking(mibs))
 	}
-	require.Less(t, heavy(fairAfter-1), light)
-	require.Greater(t, heavy(fairAfter+1), light)
+	require.Less(t, worth(230, 0, 0), light)
+	require.Greater(t, worth(230, 2, 0), light, "users who cost about the same soon change places")
+	require.Less(t, worth(1000, turnAfter+1, 0), light)
+	require.Greater(t, worth(1000, turnAfter+1, 2), light)
 }
 
 func TestAPageThatRecursWaitsUntilItsDesktopIsAboutToLeave(t *testing.T) {

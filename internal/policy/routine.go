@@ -74,7 +74,8 @@ type Prospect struct {
 	UsualBytes int64
 	UsualStay  time.Duration
 
-	Missed int // trips from this site that have been late in a row
+	// Missed counts the trips from this site that have been late in a row, and Turns those since the desktop was due a turn.
+	Missed, Turns int
 }
 
 // Surprises reports whether a prospect differs enough from the last to look at the desktop at once.
@@ -87,15 +88,7 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 	precedents := r.precedents(now, scale)
 	like := Prospect{Leaves: r.leaves(now, scale, precedents)}
 	like.UsualBytes, like.UsualStay = r.usualStay()
-	for _, t := range slices.Backward(r.Trips) {
-		if t.From != r.Site {
-			continue
-		}
-		if t.Took <= onTime {
-			break
-		}
-		like.Missed++
-	}
+	like.Missed, like.Turns = r.missed(onTime)
 	var prospects []Prospect
 	at := func(site cluster.Site) *Prospect {
 		i := slices.IndexFunc(prospects, func(p Prospect) bool { return p.Site == site })
@@ -133,6 +126,21 @@ func compareProspects(a, b Prospect) int {
 		return p.Chance
 	}
 	return cmp.Or(cmp.Compare(order(b), order(a)), cmp.Compare(a.Site, b.Site))
+}
+
+// missed returns a Prospect's Missed and Turns. The milliseconds of the first late request draw the day of the turn.
+func (r *Routine) missed(onTime time.Duration) (missed, turns int) {
+	for _, t := range slices.Backward(r.Trips) {
+		if t.From != r.Site {
+			continue
+		}
+		if t.Took <= onTime {
+			break
+		}
+		missed++
+		turns = max(missed+1-turnAfter-t.Asked.Nanosecond()/1e6%turnSpread, 0)
+	}
+	return missed, turns
 }
 
 // since returns when the desktop arrived, or zero if it has never moved.

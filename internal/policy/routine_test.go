@@ -84,6 +84,26 @@ func TestOneLongStayIsNotBelievedAndTwoAre(t *testing.T) {
 	}
 }
 
+func TestUsersWhoWereLateTogetherHaveTheirTurnsOnDifferentDays(t *testing.T) {
+	const users = 100
+	turns := map[time.Duration]int{}
+	for user := range time.Duration(users) {
+		r := &Routine{Site: "work"}
+		for days := time.Duration(1); days < 20; days++ {
+			evening := monday.Add(days*day + user*7*time.Millisecond)
+			r.travel("home", evening)
+			r.Trips[len(r.Trips)-1].Took = time.Hour
+			r.travel("work", evening.Add(12*time.Hour))
+			if p := r.Prospects(evening.Add(13*time.Hour), 1, usual.OnTime)[0]; p.Turns > 0 {
+				require.EqualValues(t, days, p.Missed)
+				turns[days]++
+				break
+			}
+		}
+	}
+	require.Equal(t, map[time.Duration]int{5: 20, 6: 20, 7: 20, 8: 20, 9: 20}, turns)
+}
+
 func TestACommutesTimesServeUntilTripsHaveShownOthers(t *testing.T) {
 	commute := Commute{Home: "home", Work: "work", LeavesHome: 6 * Hour}
 	fresh := &Routine{Site: "home", Commute: commute}
