@@ -53,6 +53,16 @@ The same marks and the same two comparisons now serve a site's settings. The rev
 
 The roster is no ledger, but its entries have times that only rise, and those serve for `readdress` and `operator revoke`. The last step of `node remove` checks that the removal still stands.
 
+A proxy that held a command's order back, after its look, showed all five kinds that were tried taking effect late on 8a966ab: a pause, a drain, an uplink's rate, `image rm` and a create. None does now.
+
+## Two answers that the audit doubted
+
+The runs' logs were gone, so these come from the code and from reproductions.
+
+- **Arrived, and then in its cutover again.** The source waits a second for the verdict before it answers. It skipped the wait if the host was down and the answering node's ledger lagged behind the attempt, which is fixed.
+  After the second it showed a plain cutover. It cannot know better, and refusing to answer would hide the one state that an operator must see. So the move is now marked as in doubt, with a reason that says it may have arrived.
+- **A stopped desktop began or stopped moving across a delayed start or stop.** Neither order touches a move in the ledger. But a drain moves stopped desktops too, which I confirmed on a cluster, and the audit counted any move as an order's work.
+
 ## Left out
 
 A late `token issue` or `operator issue` lists a token that nobody holds, since its only copy was in the command that gave up. `declare-lost`, `site recover` and `expel` have no later order to undo.

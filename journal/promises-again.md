@@ -74,7 +74,7 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 | 1 | A move that names a node with a slow disk pauses its desktop 20 times, for 250 ms each, and is then refused. The manual said that it is carried out | The manual is corrected, and the audit accepts the refusal. It should come after the first attempt |
 | 2 | Twice a reply took 510 and 559 ms longer than usual, with no fault on its path. The second met no stop either, on a machine that was short of cores | Cause not found |
 | 3 | A starved destination of the last release reported 210 ms for a freeze of 359 ms | The audit now allows that of a starved daemon, as it did of a paused node. The limit of 500 ms is still judged from `/proc` |
-| 4 | `desktop show` keeps eight stalls, so a few short ones push a reboot out of it within seconds | The audit allows for that. The manual does not give the number |
+| 4 | `desktop show` keeps eight stalls, so a few short ones push a reboot out of it within seconds | The last four reboots now stay, and the manual says so |
 | 5 | On an overloaded machine, with a node cut off every few seconds, a client took 2.9 s to leave a dead gateway | Probably its longer wait at gateways that fall silent in a row, which `docs/overload.md` describes. Seen once, in a run with a planted bug |
 
 ## The audit's own errors
@@ -95,11 +95,11 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 | e58fb9a | 2 | 2,368 | 113 | 1: a user waited 543 ms more than usual, with no fault on the path |
 | 762307e | 1 | 2,309 | 114 | 0 |
 | 762307e | 2 | 2,371 | 113 | 0 |
-| 762307e | 3 | 2,278 | 115 | 1: a stopped desktop stayed stopped after a delayed start, but was then shown as moving. A drain may explain that; I have not checked |
+| 762307e | 3 | 2,278 | 115 | 1: a stopped desktop stayed stopped after a delayed start, but was then shown as moving. See below |
 
 **A pause came back after its resume.** A node was cut off in the instant that `moves pause` was given. The order took effect through another node, and so did the resume. Once the first node was back, moves were paused again, and stayed so.
 A slow call is repeated at a second node, and an order whose operator is waiting wins whatever the clocks say. So I take it that the first copy came late and won, although no log line shows it.
-The ledger now ignores a copy of an order that it has obeyed (762307e). An order for a site that was never answered can still arrive late, since only desktops' orders carry a revision.
+The ledger first ignored a copy of an order that it had obeyed (762307e). Now [every order carries a revision](late-orders.md), and [the same entry](late-orders.md#two-answers-that-the-audit-doubted) explains the wrong answers below.
 
 Seed 2's four are not fixed. The virtual machine's move took 61 s, through a run of faults, and outlasted its watch. A move that had been shown as arrived was once shown in its cutover again. A user waited 566 ms.
 And a desktop stopped moving across a delayed `desktop stop`, which may only be a move that ended meanwhile.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -74,6 +75,23 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		second := serve(w, "cy", first.address)
 		b.has("#trouble", "another desktop")
 		require.Empty(w.t, open(second).text(w.t, "notes"))
+	})
+
+	w.each("sends nothing to a desktop that was imported from its disk", func(w *world) {
+		first := serve(w, "gus", "127.0.0.1:0")
+		b := open(first)
+		b.do(chromedp.KeyEvent("shared"))
+		b.shows("status", "Saved")
+		disk := filepath.Join(w.t.TempDir(), "gus.raw")
+		w.must("desktop", "export", "gus", disk)
+		w.must("desktop", "import", "hal", disk, "--user", "hal", "--memory", "8MiB", "--workload", filepath.Join(w.dir, "quiet.toml"))
+		w.must("token", "revoke", "gus")
+		first.quits("token")
+		b.do(chromedp.KeyEvent(" secret"))
+		user, _ := w.issue("hal", desk)
+		second := user.connect("hal", "--service", "web", "--follow=false", "--interval", "1s", "--listen", first.address)
+		b.has("#trouble", "another desktop, hal")
+		require.NotContains(w.t, open(second).text(w.t, "notes"), "secret")
 	})
 
 	w.each("keeps text typed through reboots, with an idle tab open", func(w *world) {
