@@ -30,9 +30,9 @@ type Options struct {
 	Progress io.Writer
 }
 
-// Run plays a scenario and reports on it. A run that breaks off still has a report, marked as
-// not valid, unless its cluster never started or ctx ended. Nothing is left behind but the
-// logs, and those only on request or if the run did not pass.
+// Run plays a scenario and reports on it. A run that breaks off, is interrupted or cannot start its cluster
+// still has a report, marked as not valid. Nothing is left behind but the logs, and those only on request
+// or if the run did not pass.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *report.Report, err error) {
 	if options.Remote != nil {
 		if err := options.Remote.check(s); err != nil {
@@ -74,6 +74,12 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 	defer log.Close()
 
 	r := newRun(plan, traces, options, slog.New(slog.NewTextHandler(log, nil)), clock.Now)
+	defer func() {
+		if result == nil {
+			result = new(report.Report)
+			r.judge(result, r.stopListening(), err)
+		}
+	}()
 	r.say("building base images")
 	building, stop := errgroup.WithContext(ctx)
 	building.Go(func() (err error) {
@@ -128,9 +134,7 @@ func (r *run) host(ctx context.Context, v venue) (*report.Report, error) {
 	end := r.stopListening()
 	r.say("cleaning up")
 	result := &report.Report{Valid: true}
-	if err = leave(result); ctx.Err() != nil {
-		return nil, errors.Join(context.Cause(ctx), err)
-	}
+	err = errors.Join(leave(result), context.Cause(ctx))
 	r.judge(result, end, failure)
 	result.CheckLinks()
 	return result, err
