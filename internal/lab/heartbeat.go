@@ -1,40 +1,35 @@
 package lab
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 )
 
-// The fine heartbeat costs a seventh of a core, so a move has it only while its pause may be near.
+// The fine heartbeat costs a hundredth of a core, and its user's keys more, so a move has it only while its pause may be near.
+// None of these depends on the machine.
 const (
 	quickMove = time.Second // may be over before the lab hears of any stage
+
+	// Of a crowd of requests, only this many a second are taken for quick moves. That is more than a site can carry out.
+	mostQuickMoves = 200
 
 	// What is left counts before encoding, so both margins are wide.
 	nearBytes = 32 << 20
 	nearTime  = 5 * time.Second
-)
 
-// While this many desktops have it, a move is one of a crowd, and gets it only once its attempt has opened.
-// More would slow the moves of a small machine, and so lengthen the queue that needs it.
-var fewMoves = int64(max(runtime.NumCPU()/2, 2))
+	// A small move can go from this place in the queue to its pause in under half a second.
+	nearPlace = 8
+)
 
 // tuneHeartbeat gives a desktop the heartbeat that its moves need. The caller holds its lock.
 func (r *run) tuneHeartbeat(d *desktop) {
 	fine := slices.ContainsFunc(d.open, func(m *move) bool {
-		if d.paused != 0 || m.state.GetState() >= apiv1.MoveState_MOVE_STATE_CUTOVER {
-			return true
-		}
-		return (r.now().Sub(m.due) < quickMove || m.nearPause()) && (d.fine || r.fine.Load() < fewMoves)
+		return d.paused != 0 || m.mayBeQuick && r.now().Sub(m.due) < quickMove || m.nearPause()
 	})
 	if fine != d.fine {
-		if d.fine = fine; fine {
-			r.fine.Add(1)
-		} else {
-			r.fine.Add(-1)
-		}
+		d.fine = fine
 		_ = r.observer.SetFine(d.ID, fine) // fails only for a desktop that was not expected
 		if d.user != nil {
 			signal(d.user.hurried)
@@ -43,6 +38,11 @@ func (r *run) tuneHeartbeat(d *desktop) {
 }
 
 func (m *move) nearPause() bool {
-	s := m.state
-	return s.GetState() == apiv1.MoveState_MOVE_STATE_COPYING && float64(s.GetBytesLeft()) <= max(nearBytes, nearTime.Seconds()*float64(s.GetLinkBytesPerSecond()))
+	switch s := m.state; s.GetState() {
+	case apiv1.MoveState_MOVE_STATE_UNSPECIFIED, apiv1.MoveState_MOVE_STATE_WAITING:
+		return s.GetForecastArrival() != nil && s.GetForecastArrival().AsDuration() <= quickMove && s.GetMovesAhead() <= nearPlace
+	case apiv1.MoveState_MOVE_STATE_COPYING:
+		return float64(s.GetBytesLeft()) <= max(nearBytes, nearTime.Seconds()*float64(s.GetLinkBytesPerSecond()))
+	}
+	return true
 }

@@ -35,6 +35,8 @@ type move struct {
 	turn     <-chan struct{} // closed once the desktop's request before this one has been taken; may be nil
 	taken    chan struct{}
 
+	mayBeQuick bool // it is not lost in a crowd of requests
+
 	state           *apiv1.Move // the latest that the cluster gave
 	mostLeft        uint64      // of its BytesLeft
 	landed, ended   clock.Time  // when the desktop first ran at the destination, and when the lab concluded
@@ -50,7 +52,7 @@ func (r *run) open(phase *scenario.Phase, start clock.Time, request scenario.Req
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	m := &move{desktop: d, id: fmt.Sprint("m", len(r.moves)+1), to: d.resolve(request.To), due: start.Add(request.At), taken: make(chan struct{})}
-	m.deadline = m.due.Add(phase.Deadline)
+	m.deadline, m.mayBeQuick = m.due.Add(phase.Deadline), r.quick.AllowN(r.wall.Add(m.due.Sub(r.began)), 1)
 	if len(d.moves) > 0 {
 		m.turn = d.moves[len(d.moves)-1].taken
 	}
@@ -85,7 +87,6 @@ func (r *run) pursue(ctx context.Context, m *move) {
 	d := m.desktop
 	inTime, cancel := context.WithTimeoutCause(ctx, m.deadline.Sub(r.now()), errLate)
 	defer cancel()
-	defer time.AfterFunc(quickMove, func() { d.locked(func() { r.tuneHeartbeat(d) }) }).Stop() // a move that waits may bring no news
 	err := r.request(inTime, m)
 	if err == nil {
 		err = r.follow(inTime, m)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -44,7 +45,7 @@ type run struct {
 
 	slots  *semaphore.Weighted // bounds the work that is no part of a measurement
 	turn   atomic.Uint64       // chooses the node for the next call
-	fine   atomic.Int64        // desktops that have their fine heartbeat
+	quick  *rate.Limiter       // of requests that get the fine heartbeat at once
 	cues   chan cue
 	faults faultLog
 	saying sync.Mutex // guards options.Progress
@@ -60,7 +61,7 @@ type run struct {
 func newRun(plan *scenario.Plan, traces recordings, options Options, log *slog.Logger, now func() clock.Time) *run {
 	r := &run{
 		plan: plan, traces: traces, options: options, log: log, now: now, began: now(), wall: time.Now(), byID: map[string]*desktop{},
-		cues: make(chan cue, 1024),
+		cues: make(chan cue, 1024), quick: rate.NewLimiter(mostQuickMoves, mostQuickMoves),
 	}
 	r.slots = semaphore.NewWeighted(int64(max(slotsPerCore*runtime.GOMAXPROCS(0), mostSlots)))
 	bySite := map[cluster.Site]scenario.Site{}
