@@ -203,6 +203,9 @@ func FuzzClient(f *testing.F) {
 	f.Add(encode(greeting{magicGreeting, magicOption, 1},
 		optionReply(optGo, repInfo, encode(uint16(infoExport), describe(nbdtest.NewDisk(8)))),
 		optionReply(optGo, repAck, nil), reply{0, 1}.appendTo(nil), []byte("data")))
+	f.Add(encode(greeting{magicGreeting, magicOption, 1}, optionReply(optStructured, repAck, nil),
+		optionReply(optGo, repInfo, encode(uint16(infoExport), describe(nbdtest.NewDisk(8)))), optionReply(optGo, repAck, nil),
+		chunk{0, chunkHole, 1, 12}.appendTo(nil), uint64(0), uint32(2), chunk{chunkFlagDone, chunkData, 1, 10}.appendTo(nil), uint64(2), []byte("ta")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		l, err := dialConnection(t.Context(), func(context.Context) (net.Conn, error) { return script{Reader: bytes.NewReader(input)}, nil }, "")
 		if err != nil {
@@ -212,7 +215,8 @@ func FuzzClient(f *testing.F) {
 		require.GreaterOrEqual(t, l.size, int64(0))
 		got := make([]byte, 4)
 		if l.roundTrip(t.Context(), request{command: cmdRead, length: 4}, got) == nil {
-			require.True(t, bytes.Contains(input, got))
+			hasChunks := bytes.Contains(input, encode(uint32(magicChunk))) // which may hold zeros, and come in any order
+			require.True(t, hasChunks || bytes.Contains(input, got))
 		}
 	})
 }

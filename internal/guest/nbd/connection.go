@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -26,13 +27,18 @@ type connection struct {
 
 	mu     sync.Mutex // guards the rest
 	cookie uint64
-	calls  map[uint64]call // nil once the connection is broken
+	calls  map[uint64]*call // nil once the connection is broken
 }
 
-// A call is a request that waits for its reply. Whoever takes it from calls sends its one result.
+// A call is a request that waits for its reply. The reader sends its one result.
 type call struct {
 	into   []byte // for a read
+	offset int64
 	result chan error
+
+	// These belong to the reader.
+	filled int // bytes of into
+	errno  syscall.Errno
 }
 
 func dialConnection(ctx context.Context, dial func(context.Context) (net.Conn, error), export string) (*connection, error) {
@@ -42,12 +48,12 @@ func dialConnection(ctx context.Context, dial func(context.Context) (net.Conn, e
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	in := bufio.NewReaderSize(conn, bufferSize)
-	size, err := choose(in, conn, export)
+	size, err := choose(in, conn, export, optStructured)
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
-	cn := &connection{conn: conn, size: size, out: newSender(conn), done: make(chan struct{}), calls: map[uint64]call{}}
+	cn := &connection{conn: conn, size: size, out: newSender(conn), done: make(chan struct{}), calls: map[uint64]*call{}}
 	go cn.read(in)
 	return cn, nil
 }
@@ -86,7 +92,7 @@ func (cn *connection) hangUp() {
 // roundTrip returns errBroken if the request got no reply. If ctx ends, it breaks the connection:
 // nothing else can stop a read or write of the connection that is using data.
 func (cn *connection) roundTrip(ctx context.Context, q request, data []byte) error {
-	c := call{result: make(chan error, 1)}
+	c := &call{offset: q.offset, result: make(chan error, 1)}
 	if q.command == cmdRead {
 		c.into, data = data, nil
 	}
@@ -111,8 +117,8 @@ func (cn *connection) roundTrip(ctx context.Context, q request, data []byte) err
 // read delivers replies until the connection fails, and then fails the calls that are left.
 func (cn *connection) read(in *bufio.Reader) {
 	defer close(cn.done)
-	for cn.deliver(in) {
-		cn.answered.Store(true)
+	for good := true; good; {
+		good = cn.deliver(in)
 	}
 	cn.conn.Close()
 	cn.mu.Lock()
@@ -123,27 +129,54 @@ func (cn *connection) read(in *bufio.Reader) {
 	cn.calls = nil
 }
 
-// deliver reads one reply, and reports whether the connection is still good.
+// deliver reads one reply or chunk, and reports whether the connection is still good.
 func (cn *connection) deliver(in *bufio.Reader) bool {
-	p, err := readReply(in)
+	magic, err := in.Peek(4)
 	if err != nil {
 		return false
 	}
+	if be.Uint32(magic) == magicChunk {
+		return cn.deliverChunk(in)
+	}
+	p, err := readReply(in)
+	c := cn.find(p.cookie)
+	if err != nil || c == nil {
+		return false
+	}
+	if c.errno = p.errno; c.errno == 0 {
+		c.filled, _ = io.ReadFull(in, c.into)
+	}
+	return cn.finish(p.cookie, c)
+}
+
+func (cn *connection) deliverChunk(in *bufio.Reader) bool {
+	k, err := readChunk(in)
+	c := cn.find(k.cookie)
+	if err != nil || c == nil || c.take(in, k) != nil {
+		return false
+	}
+	return k.flags&chunkFlagDone == 0 || cn.finish(k.cookie, c)
+}
+
+func (cn *connection) find(cookie uint64) *call {
 	cn.mu.Lock()
-	c, ok := cn.calls[p.cookie]
-	delete(cn.calls, p.cookie)
+	defer cn.mu.Unlock()
+	return cn.calls[cookie]
+}
+
+// finish gives a call its result, unless its reply was incomplete.
+func (cn *connection) finish(cookie uint64, c *call) bool {
+	if c.errno == 0 && c.filled != len(c.into) {
+		return false
+	}
+	cn.answered.Store(true)
+	cn.mu.Lock()
+	delete(cn.calls, cookie)
 	cn.mu.Unlock()
-	if !ok {
-		return false
+	if c.errno != 0 {
+		c.result <- fmt.Errorf("nbd: the server answered: %w", c.errno)
+	} else {
+		c.result <- nil
 	}
-	if p.errno != 0 {
-		c.result <- fmt.Errorf("nbd: the server answered: %w", p.errno)
-		return true
-	}
-	if _, err := io.ReadFull(in, c.into); err != nil {
-		c.result <- errBroken
-		return false
-	}
-	c.result <- nil
 	return true
 }

@@ -31,7 +31,7 @@ func run(t testing.TB, program string, args ...string) string {
 func TestNbdinfo(t *testing.T) {
 	out := run(t, "nbdinfo", "--list", uri(listen(t, nbdtest.NewDisk(1<<20))))
 	for _, want := range []string{
-		"newstyle-fixed", `export=""`, "export-size: 1048576", "can_flush: true", "can_fua: true", "can_trim: true",
+		"newstyle-fixed", "using structured packets", `export=""`, "export-size: 1048576", "can_flush: true", "can_fua: true", "can_trim: true",
 		"can_zero: true", "block_size_minimum: 1", "block_size_preferred: 4096", "block_size_maximum: 33554432",
 	} {
 		require.Contains(t, out, want)

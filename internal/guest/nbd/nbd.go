@@ -1,5 +1,5 @@
-// Package nbd speaks the Network Block Device protocol: fixed newstyle negotiation
-// and simple replies. It has a server, and a client that outlives its connections.
+// Package nbd speaks the Network Block Device protocol: fixed newstyle negotiation,
+// and structured replies to reads. It has a server, and a client that outlives its connections.
 package nbd
 
 import (

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -18,6 +19,8 @@ type negotiation struct {
 	w     io.Writer
 	open  func(export string) (Device, error)
 	flags uint32 // the client's
+
+	structured bool // it has asked for such replies
 }
 
 // run answers options until the client has chosen a device.
@@ -59,6 +62,12 @@ func (n *negotiation) answer(option uint32, data []byte) (Device, error) {
 		return n.info(option, data)
 	case optList:
 		return nil, n.list(data)
+	case optStructured:
+		if len(data) != 0 {
+			return nil, n.refuse(option, repErrInvalid, "this option takes no data")
+		}
+		n.structured = true
+		return nil, n.reply(option, repAck, nil)
 	case optAbort:
 		_ = n.reply(option, repAck, nil) // the client need not wait for it
 		return nil, errAborted
@@ -146,7 +155,8 @@ func describe(d Device) exportInfo {
 }
 
 // choose is the client's side of negotiation. It returns the export's size.
-func choose(r io.Reader, w io.Writer, export string) (int64, error) {
+// It first asks for the given options, which take no data, and goes on whether or not the server grants them.
+func choose(r io.Reader, w io.Writer, export string, options ...uint32) (int64, error) {
 	var g greeting
 	if err := binary.Read(r, be, &g); err != nil {
 		return 0, err
@@ -155,7 +165,11 @@ func choose(r io.Reader, w io.Writer, export string) (int64, error) {
 		return 0, Permanent(errors.New("the peer does not speak fixed newstyle NBD"))
 	}
 	data := encode(uint32(len(export)), []byte(export), uint16(0))
-	if _, err := w.Write(encode(uint32(flagFixedNewstyle), optionHeader{magicOption, optGo, uint32(len(data))}, data)); err != nil {
+	first := encode(uint32(flagFixedNewstyle))
+	for _, option := range options {
+		first = append(first, encode(optionHeader{magicOption, option, 0})...)
+	}
+	if _, err := w.Write(encode(first, optionHeader{magicOption, optGo, uint32(len(data))}, data)); err != nil {
 		return 0, err
 	}
 	var info exportInfo
@@ -168,6 +182,7 @@ func choose(r io.Reader, w io.Writer, export string) (int64, error) {
 		switch {
 		case err != nil:
 			return 0, err
+		case h.Magic == magicOptionReply && slices.Contains(options, h.Option):
 		case h.Magic != magicOptionReply || h.Option != optGo:
 			return 0, Permanent(fmt.Errorf("unexpected reply %#x to option %d", h.Magic, h.Option))
 		case h.Type&repErr != 0:

@@ -48,6 +48,7 @@ const (
 	optList       = 3
 	optInfo       = 6 // data: u32 length, name, u16 count, that many u16 info types
 	optGo         = 7 // as optInfo, and then transmission begins
+	optStructured = 8 // asks for structured replies
 )
 
 const (
@@ -200,12 +201,20 @@ func newSender(w io.Writer) *sender { return &sender{w: bufio.NewWriterSize(w, b
 
 // send is done with its arguments when it returns. After one error, every send fails.
 func (s *sender) send(header, payload []byte) error {
+	return s.compose(func(w *bufio.Writer) {
+		_, _ = w.Write(append(w.AvailableBuffer(), header...))
+		_, _ = w.Write(payload)
+	})
+}
+
+// compose sends all that write writes, with nothing in between.
+func (s *sender) compose(write func(*bufio.Writer)) error {
 	s.waiting.Add(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, _ = s.w.Write(append(s.w.AvailableBuffer(), header...)) // the next Write repeats its error
-	_, err := s.w.Write(payload)
+	write(s.w)
 	if s.waiting.Add(-1) > 0 {
+		_, err := s.w.Write(nil) // repeats any earlier error
 		return err
 	}
 	return s.w.Flush()

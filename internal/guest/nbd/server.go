@@ -36,12 +36,13 @@ func Serve(ctx context.Context, conn net.Conn, open func(export string) (Device,
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
 	in := bufio.NewReaderSize(conn, bufferSize)
-	device, err := (&negotiation{r: in, w: conn, open: open}).run()
+	n := negotiation{r: in, w: conn, open: open}
+	device, err := n.run()
 	if err != nil {
 		fail(err)
 	} else {
 		s := &session{
-			ctx: ctx, fail: fail, in: in, out: newSender(conn),
+			ctx: ctx, fail: fail, in: in, out: newSender(conn), structured: n.structured,
 			device: device, size: device.Size(), room: semaphore.NewWeighted(maxBytes),
 		}
 		s.next()
@@ -63,6 +64,8 @@ type session struct {
 	size    int64
 	room    *semaphore.Weighted // of maxBytes
 	running sync.WaitGroup
+
+	structured bool // reads are answered in chunks
 }
 
 // next reads one request, leaves the connection to a new goroutine, and answers the request
@@ -160,8 +163,13 @@ func (s *session) answer(q request, data []byte, err error) {
 	if err != nil || q.command != cmdRead {
 		data = nil
 	}
-	var header [replySize]byte
-	if err := s.out.send(reply{errno(err), q.cookie}.appendTo(header[:0]), data); err != nil {
+	if s.structured && q.command == cmdRead {
+		err = s.out.compose(func(w *bufio.Writer) { writeChunks(w, q, data, errno(err)) })
+	} else {
+		var header [replySize]byte
+		err = s.out.send(reply{errno(err), q.cookie}.appendTo(header[:0]), data)
+	}
+	if err != nil {
 		s.fail(err)
 	}
 }

@@ -119,7 +119,7 @@ func (p *peer) requireDropped() {
 
 func TestOptions(t *testing.T) {
 	p := greeted(t, nbdtest.NewDisk(0x2000), flagFixedNewstyle)
-	require.Equal(t, []string{"80000001"}, p.option(8, []byte("unknown option")))
+	require.Equal(t, []string{"80000001"}, p.option(5, []byte("unknown option")))
 	require.Equal(t, []string{"2 00000000", "1"}, p.option(optList, nil))
 	require.Equal(t, []string{"80000003"}, p.option(optList, []byte{0}))
 	require.Equal(t, []string{"80000003"}, p.option(optGo, encode(uint32(9), uint16(0))))
