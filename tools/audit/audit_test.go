@@ -27,7 +27,8 @@ func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 	for _, what := range []string{
 		"disk reads", "disk writes", "disk writes of many blocks", "freezes compared", "memories compared", "checksums compared",
 		"moves, cancelled", "moves into a process that was loaded ahead", "replies from kv", "replies from echo",
-		"notes that survived a reboot", "tokens cut off", "delayed orders answered",
+		"notes that survived a reboot", "tokens cut off", "delayed orders answered, desktop", "delayed orders answered, image",
+		"trips that were as ready as was said", "disk reads by an export",
 	} {
 		assert.Positive(t, counts[what], "the run never got to check this: %s", what)
 	}

@@ -126,7 +126,7 @@ func (r *run) strike(ctx context.Context, clients *load.Load) error {
 			return err
 		}
 	}
-	clients.DelayOrders()
+	clients.StartOrders()
 	if err := r.rounds(ctx, "single faults", r.single, one); err != nil {
 		return err
 	}

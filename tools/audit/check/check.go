@@ -54,6 +54,7 @@ func Judge(h *history.History) *Verdict {
 			Commands:  filter(h.Commands, func(r history.Command) bool { return r.Desktop == d.Name }),
 			Sightings: filter(h.Sightings, func(r history.Sighting) bool { return r.Desktop == d.Name }),
 			Orders:    filter(h.Orders, func(r history.Order) bool { return r.Desktop == d.Name }),
+			Trips:     filter(h.Trips, func(r history.Trip) bool { return r.Desktop == d.Name }),
 			Exchanges: filter(h.Exchanges, func(r history.Exchange) bool { return r.Desktop == d.Name }),
 			Notices:   filter(h.Notices, func(r history.Notice) bool { return r.Desktop == d.Name && r.At < end }),
 			Notes:     filter(h.Notes, func(r history.Notes) bool { return r.Desktop == d.Name }),
@@ -67,6 +68,8 @@ func Judge(h *history.History) *Verdict {
 		t.judge()
 		t.lostSite(h)
 	}
+	sites := trial{Verdict: v, History: history.History{Orders: filter(h.Orders, func(r history.Order) bool { return r.Desktop == "" })}}
+	sites.orders()
 	slices.SortStableFunc(v.Violations, func(a, b history.Failure) int { return cmp.Compare(a.At, b.At) })
 	return v
 }
@@ -75,6 +78,7 @@ func (t *trial) judge() {
 	t.disk()
 	t.diskWaits()
 	t.orders()
+	t.trips()
 	if t.Role == history.Ordered { // one name is several desktops in turn, and nobody uses them
 		return
 	}
@@ -93,6 +97,7 @@ func (t *trial) judge() {
 	t.connections()
 	t.store()
 	t.waits()
+	t.gatewayChanges()
 	t.notes()
 	t.selfcheck()
 	t.tokens()

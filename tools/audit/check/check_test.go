@@ -11,6 +11,7 @@ import (
 
 func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 	type R = *record
+	const left = "the gateway is a/3, in place of gateway a/2: it does not answer"
 	for _, test := range []struct {
 		name   string
 		change func(R)
@@ -46,7 +47,19 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"the disk hangs", func(r R) { r.Accesses[2].To = 25_000 * ms }, []Rule{Recovery}},
 
 		{"checksums differ", func(r R) { r.move(func(m *Move) { m.Destination.Disk = "x" }) }, []Rule{Checksums}},
-		{"checksums are missing", func(r R) { r.move(func(m *Move) { m.Source, m.Destination = Sums{}, Sums{} }) }, []Rule{Checksums}},
+		{"checksums are missing", R.dropChecksums, []Rule{Checksums}},
+		{"checksums are missing beside a drain", func(r R) { r.dropChecksums(); r.fault(Drain, "b/1", 9000, 11_000) }, []Rule{Checksums}},
+		{"checksums are missing on a slow disk", func(r R) { r.dropChecksums(); r.fault(SlowDisk, "b/1", 9000, 11_000) }, []Rule{Checksums}},
+		{"checksums are lost with a daemon", func(r R) { r.dropChecksums(); r.fault(KillDaemon, "b/1", 10_200, 10_300) }, nil},
+		{"checksums give way to a drain's move", func(r R) {
+			r.dropChecksums()
+			r.fault(Drain, "b/1", 10_000, 11_000)
+			r.shown().Moves = append(r.shown().Moves, Move{ID: "drain-1", From: "b", State: Cancelled, Requested: date(10_280), Ended: date(11_000)})
+		}, nil},
+		{"a virtual machine moves as it boots", func(r R) { r.linux(900, 100) }, nil},
+		{"a virtual machine arrives empty", func(r R) { r.linux(900, 900) }, []Rule{Memory}},
+		{"a virtual machine that is up arrives changed", func(r R) { r.linux(200, 0); r.console("checked 1"); r.Lines[0].At = 9500 * ms }, []Rule{Memory}},
+		{"a virtual machine reboots with no page of zeros", func(r R) { r.linux(10, 0); r.reboot(20_300) }, []Rule{Memory}},
 		{"a cold page changes in a move", func(r R) { r.Stops[0].Changed = HotPages + 2 }, []Rule{Memory}},
 		{"a key is stale", func(r R) { r.Exchanges[550].Replaced -= Ring }, []Rule{Memory}},
 		{"an increment is repeated", func(r R) { r.Exchanges[300].Count++ }, []Rule{Stream}},
@@ -56,6 +69,11 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 
 		{"a move is said to fail", func(r R) { r.move(func(m *Move) { m.State = Failed }) }, []Rule{Outcomes}},
 		{"a move is said to arrive", func(r R) { r.Stops[0].Came, r.Stops[0].NewProcess = "a/1", false }, []Rule{Outcomes}},
+		{"a move to a sick node is refused", func(r R) { r.sicken("b/1"); r.refuse(1, "node b/1 has a slow disk: 300ms") }, nil},
+		{"a move to a sick node is refused late", func(r R) { r.sicken("b/1"); r.refuse(2, "node b/1 has a slow disk: 300ms") }, []Rule{Outcomes}},
+		{"a move to a sick node is refused for another cause", func(r R) { r.sicken("b/1"); r.refuse(1, "node b/1 loses packets") }, []Rule{Outcomes}},
+		{"a sound node is called sick", func(r R) { r.sicken("b/2"); r.refuse(0, "node b/1 has a slow disk") }, []Rule{Outcomes}},
+		{"a move is placed on a sick node", func(r R) { r.sicken("b/1") }, []Rule{Placement}},
 		{"a move is cancelled unasked", func(r R) { r.move(func(m *Move) { m.State = Cancelled }) }, []Rule{Outcomes, Requests}},
 		{"a move changes after its end", func(r R) { r.Commands[1].Move.State = Skipped }, []Rule{Requests}},
 		{"a move is made twice", func(r R) { r.Commands[0].Move.Requested = date(8000) }, []Rule{Requests}},
@@ -71,6 +89,18 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		}, nil},
 		{"a command is never answered", func(r R) { r.command(Prepare, ExitUnavailable, "") }, []Rule{Recovery}},
 		{"a delayed order undoes another", func(r R) { r.Orders[0].After = "unknown" }, []Rule{Orders}},
+
+		{"a delayed order for a site undoes another", func(r R) { r.Orders[1].After = "resumed" }, []Rule{Orders}},
+
+		{"a ready standby lacks more than was said", func(r R) { r.Trips[0].Move.Sent = 1 << 20 }, []Rule{Ready}},
+		{"a ready standby lacks more than was asked", func(r R) { r.Trips[0].Within = 1000 }, []Rule{Ready}},
+		{"a ready standby lacks a later write", func(r R) {
+			r.Trips[0].Move.Sent, r.Trips[0].Compared, r.Accesses[1].Versions = 1<<20, 1500*ms, slices.Repeat([]int{2}, 128)
+		}, nil},
+		{"a ready standby is lost after the answer", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Wipe, "b/2", 9000, 9500) }, nil},
+		{"a ready standby was lost before the answer", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Wipe, "b/2", 5000, 6000) }, []Rule{Ready}},
+		{"a ready desktop is refused", func(r R) { r.Trips[0].Move.State = Refused }, []Rule{Ready}},
+		{"a ready desktop waits out a pause", func(r R) { r.fault(PauseMoves, "b", 1000, 20_000); r.Trips[0].To = 21_000 * ms }, []Rule{Ready}},
 
 		{"a reboot for no reason", func(r R) { r.reboot(20_300) }, []Rule{Memory}},
 		{"a reboot for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 21_000); r.reboot(20_300) }, []Rule{Memory}},
@@ -104,6 +134,9 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a long wait", func(r R) { r.wait(20_000, 20_600) }, []Rule{Wait}},
 		{"a wait for the gateway", func(r R) { r.fault(Kill, "a/2", 20_000, 25_000); r.wait(20_000, 21_000) }, nil},
 		{"a long wait for the gateway", func(r R) { r.fault(Kill, "a/2", 20_000, 25_000); r.wait(20_000, 22_000) }, []Rule{Wait}},
+		{"a wait for the gateway's neighbour", func(r R) { r.fault(Kill, "a/3", 20_000, 25_000); r.wait(20_000, 21_000) }, []Rule{Wait}},
+		{"a dead gateway is left", func(r R) { r.fault(Kill, "a/2", 20_000, 25_000); r.tell(20_500, left) }, nil},
+		{"a sound gateway is left", func(r R) { r.tell(20_500, left) }, []Rule{Connection}},
 		{"a wait for a node off the path", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.wait(20_000, 21_000) }, []Rule{Wait}},
 		{"a wait for a cut path", func(r R) { r.fault(IsolateSite, "a", 20_000, 30_000); r.wait(20_000, 31_000) }, nil},
 		{"a wait long after the cut", func(r R) { r.fault(IsolateSite, "a", 20_000, 30_000); r.wait(20_000, 36_000) }, []Rule{Wait}},

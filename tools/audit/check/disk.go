@@ -46,6 +46,9 @@ func (t *trial) disk() {
 			continue
 		}
 		t.Counts[map[bool]string{false: "disk reads", true: "disk writes"}[a.Write]]++
+		if a.Export {
+			t.Counts["disk reads by an export"]++
+		}
 		if a.Write && len(a.Versions) > 1 {
 			t.Counts["disk writes of many blocks"]++
 		}
@@ -67,7 +70,7 @@ func (t *trial) disk() {
 // diskWaits judges only recovery. Any node may be on the path of `disk serve`, and its requests have no limit of their own.
 func (t *trial) diskWaits() {
 	for _, a := range t.Accesses {
-		if a.Length() <= freezeLimit {
+		if a.Length() <= freezeLimit || a.Export {
 			continue
 		}
 		t.tally("long wait for a disk", a.Length())

@@ -129,7 +129,22 @@ func (t *trial) drainsIn(span history.Span) []history.Fault {
 	})
 }
 
-// namesASickNode reports whether a move had to go to a node that could not be ready in time.
-func (t *trial) namesASickNode(r *request) bool {
-	return slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
+// symptoms are the words in which a refusal may blame a node for each kind of fault. A lack of CPU refuses no move.
+var symptoms = map[history.Kind][]string{
+	history.SlowDisk:  {"has a slow disk"},
+	history.DiskFull:  {"has a nearly full disk"},
+	history.LossyPort: {"loses packets", "has a slow port"},
+}
+
+// blamesASickNode reports whether a move was refused for the fault that the node which it named really had.
+func (t *trial) blamesASickNode(m history.Move, span history.Span) bool {
+	return m.State == history.Refused && slices.ContainsFunc(t.faultsIn(span), func(f history.Fault) bool {
+		return f.Target == m.ToNode && slices.ContainsFunc(symptoms[f.Kind], func(symptom string) bool { return strings.Contains(m.Reason, f.Target+" "+symptom) })
+	})
+}
+
+// metOldRelease reports whether a move named a sick node while some node ran the last release, which only gives up in the end.
+func (t *trial) metOldRelease(r *request) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return f.Kind == history.Upgrade && f.From > r.span().From }) &&
+		slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
 }

@@ -42,7 +42,7 @@ func calm() *record {
 			}},
 		},
 		Sightings: []history.Sighting{{Span: span(1000, 1010), Desktop: "d", State: history.Running, Site: "a", Host: "a/1", Epoch: 1}},
-		Notices:   []history.Notice{{Desktop: "d", Service: history.KV, Text: "connected through a"}},
+		Notices:   []history.Notice{{Desktop: "d", Service: history.KV, Text: "the gateway is a/2"}},
 		Accesses: []history.Access{
 			{Span: span(1000, 1010), Desktop: "d", Write: true, Versions: []int{1}},
 			{Span: span(2000, 2010), Desktop: "d", Write: true, Versions: []int{2}},
@@ -50,7 +50,8 @@ func calm() *record {
 		},
 		Notes:  []history.Notes{{Desktop: "d", Saved: 5, Sent: 7, Found: 6, Intact: true}},
 		Loans:  []history.Loan{{Span: span(1000, 5000), Desktop: "d", Revoking: span(2000, 2100), Heard: true, LastUsed: 2500 * ms, Ended: 2600 * ms, Exit: 3}},
-		Orders: []history.Order{{Desktop: "d", Before: "running", After: "running"}},
+		Orders: []history.Order{{Desktop: "d", Before: "running", After: "running"}, {Before: "paused", After: "paused"}},
+		Trips:  []history.Trip{{Span: span(8900, 10_300), Desktop: "d", Site: "b", Within: 1 << 20, Lacks: 500_000, Compared: 8000 * ms, Move: arrived}},
 	}}
 	r.converse(0)
 	return r
@@ -109,11 +110,38 @@ func (r *record) freeze(until time.Duration) {
 func (r *record) reboot(until time.Duration) {
 	r.stop(until)
 	s := &r.Stops[1]
-	s.Epoch, s.NewProcess, s.Filled, s.Changed, r.shown().Stalls[0].Rebooted = 3, true, 1000, 1000, true
+	s.Epoch, s.NewProcess, s.Booted, r.shown().Stalls[0].Rebooted = 3, true, true, true
 	r.Exchanges = r.Exchanges[:201]
 	r.Exchanges[200].Err = "reset"
 	r.converse(until)
 	r.Notices = append(r.Notices, history.Notice{At: until * ms, Desktop: "d", Service: history.KV, Text: "the desktop has rebooted"})
+}
+
+// refuse has the move name b/1, and end with a reason. The desktop goes on where it was.
+func (r *record) refuse(attempts int, reason string) {
+	r.move(func(m *history.Move) {
+		m.State, m.ToNode, m.Attempts, m.Reason = history.Refused, "b/1", attempts, reason
+	})
+	r.Stops[0].Came, r.Stops[0].NewProcess, r.Trips = "a/1", false, nil
+}
+
+// sicken gives a node a slow disk throughout the move, which an alarm has named before it.
+func (r *record) sicken(node string) {
+	r.fault(history.SlowDisk, node, 5000, 15_000)
+	r.Faults[0].Noticed = 7000 * ms
+}
+
+func (r *record) dropChecksums() {
+	r.move(func(m *history.Move) { m.Source, m.Destination = history.Sums{}, history.Sums{} })
+}
+
+func (r *record) tell(at time.Duration, text string) {
+	r.Notices = append(r.Notices, history.Notice{At: at * ms, Desktop: "d", Service: history.KV, Text: text})
+}
+
+// linux makes the desktop a virtual machine, of whose 1,000 pages so many change in the move.
+func (r *record) linux(changed, zeroed int) {
+	r.Desktops[0].Role, r.Stops[0].Changed, r.Stops[0].Zeroed = history.Linux, changed, zeroed
 }
 
 func (r *record) crash() {
@@ -137,6 +165,6 @@ func (r *record) command(verb history.Verb, exit int, err string) {
 func (r *record) lose(asOf time.Duration, versions ...int) {
 	r.Stages = []history.Stage{{At: 61_000 * ms, Name: history.Epilogue}}
 	r.Losses = []history.Loss{{At: 62_000 * ms, Site: "b"}}
-	r.Stops = append(r.Stops, history.Stop{Span: span(62_000, 70_000), Desktop: "d", Left: "b/1", Came: "a/1", WasEpoch: 2, Epoch: 3, NewProcess: true, Filled: 9, Changed: 9})
+	r.Stops = append(r.Stops, history.Stop{Span: span(62_000, 70_000), Desktop: "d", Left: "b/1", Came: "a/1", WasEpoch: 2, Epoch: 3, NewProcess: true, Booted: true})
 	r.Recoveries = []history.Recovered{{At: 71_000 * ms, Desktop: "d", AsOf: asOf * ms, Versions: versions}}
 }

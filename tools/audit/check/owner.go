@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/tools/audit/history"
@@ -70,12 +71,25 @@ func (t *trial) memory() {
 			if t.Counts["reboots"]++; !slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return t.explainsReboot(f, s) }) {
 				t.violate(history.Memory, s.From, "it rebooted with no crash or long silence of its host: %v%s", s, t.describe(s.Span))
 			}
-		case s.NewProcess && t.Role != history.Linux:
-			if t.Counts["memories compared"]++; s.Changed > history.HotPages+1 {
-				t.violate(history.Memory, s.From, "it differs in %d pages after a stop of %v", s.Changed, s)
+		case s.NewProcess:
+			if t.Counts["memories compared"]++; !t.keptMemory(s) {
+				t.violate(history.Memory, s.From, "it differs in %d of %d pages, with %d now zeros, after a stop of %v", s.Changed, s.Filled, s.Zeroed, s)
 			}
 		}
 	}
+}
+
+// keptMemory allows for what the new process has changed by the time of the comparison.
+// A virtual machine changes most of its few pages while it boots, and few of them once it checks itself.
+func (t *trial) keptMemory(s history.Stop) bool {
+	before := history.Span{From: s.From - time.Second, To: s.From}
+	switch {
+	case t.Role != history.Linux:
+		return s.Changed <= history.HotPages+1
+	case slices.ContainsFunc(t.Lines, func(l history.Line) bool { return before.Holds(l.At) && strings.HasPrefix(l.Text, "checked") }):
+		return s.Changed <= s.Filled/10
+	}
+	return s.Zeroed <= s.Filled/2
 }
 
 // orders wants a delayed order to undo none that overtook it.
@@ -83,6 +97,7 @@ func (t *trial) orders() {
 	for _, o := range t.Orders {
 		if o.Heard {
 			t.Counts["delayed orders answered"]++
+			t.Counts["delayed orders answered, "+strings.Fields(o.Delayed)[0]]++
 		}
 		if o.Before != o.After {
 			t.violate(history.Orders, o.To, "after %q it was %s, and once the delayed %q had arrived it was %s", o.Later, o.Before, o.Delayed, o.After)

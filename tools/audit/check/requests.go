@@ -13,10 +13,11 @@ const transit = 150 * time.Millisecond
 
 // A request is one for a move, which the cluster has taken.
 type request struct {
-	history.Move           // the latest answer about it
-	compared, watched bool // an answer has had checksums; it was watched to its end, when it must have them
-	cancelSent        bool
-	cancelled         *history.Command // once that has been answered
+	history.Move                 // the latest answer about it
+	compared     bool            // an answer has had checksums
+	watched      history.Instant // when a watch saw it end, or zero
+	cancelSent   bool
+	cancelled    *history.Command // once that has been answered
 }
 
 // drains reports whether a site made the request by itself.
@@ -55,7 +56,9 @@ func (t *trial) commands() {
 				byID[c.ID], t.requests = r, append(t.requests, r)
 			}
 			t.hear(r, *c.Move, c.To)
-			r.watched = r.watched || c.Verb == history.Watch && len(t.drainsIn(c.Span)) == 0 // only the latest move keeps its checksums
+			if c.Verb == history.Watch && r.watched == 0 {
+				r.watched = c.To
+			}
 		case !c.Granted() && !t.mayRefuse(c.Err, c.Span):
 			t.violate(history.Requests, c.From, "%s %s %s through %s was refused: %s%s", c.Verb, c.ID, c.Place, c.Via, c.Err, t.describe(c.Span))
 		}
@@ -94,7 +97,9 @@ func (t *trial) adoptDrain(m history.Move) {
 	if !drain.drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
 		return
 	}
-	if !slices.ContainsFunc(t.drainsIn(history.Span{From: at, To: at}), func(f history.Fault) bool { return f.Touches(m.From) }) {
+	if !slices.ContainsFunc(t.drainsIn(history.Span{From: at, To: at}), func(f history.Fault) bool {
+		return f.Touches(m.From) && (len(m.SourceReplicas) == 0 || m.State != history.Arrived || m.SourceReplicas[0] == f.Target)
+	}) {
 		t.violate(history.Requests, at, "nobody asked for this: %+v", m)
 	}
 	t.Counts["moves, of those, that drains made"]++
@@ -143,9 +148,7 @@ func (t *trial) outcomes() {
 			t.arrival(r)
 		case history.Cancelled, history.Superseded, history.Skipped:
 		default:
-			if r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) && !t.namesASickNode(r) {
-				t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
-			}
+			t.refusal(r)
 		}
 	}
 	for _, s := range t.Stops {
@@ -173,6 +176,25 @@ func (t *trial) outcomes() {
 	}
 }
 
+// refusal judges a move that has failed or been refused. One that names a sick node is tried at most once after that was noticed.
+func (t *trial) refusal(r *request) {
+	switch sick := t.blamesASickNode(r.Move, r.span()); {
+	case sick && r.Attempts > 1 && t.knownSick(r.ToNode, r.span()):
+		t.violate(history.Outcomes, r.span().From, "it was paused again for a node that was known to be sick: %+v%s", r.Move, t.describe(r.span()))
+	case sick:
+		t.Counts["moves, refused, that named a sick node"]++
+	case r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) && !t.metOldRelease(r):
+		t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
+	}
+}
+
+// knownSick reports whether an alarm had named a node before a span, and its fault lasted throughout.
+func (t *trial) knownSick(node string, span history.Span) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		return f.Target == node && f.Noticed != 0 && f.Noticed+grain < span.From && span.To < f.To
+	})
+}
+
 // arrival judges what a move that arrived says of itself.
 func (t *trial) arrival(r *request) {
 	freeze := time.Duration(r.Freeze)
@@ -181,14 +203,25 @@ func (t *trial) arrival(r *request) {
 	stops := filter(t.Stops, func(s history.Stop) bool { return s.AtMost.Widen(grain).Meets(r.span()) })
 	if r.compared {
 		t.Counts["checksums compared"]++
-	} else if r.watched && !slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool {
-		return slices.ContainsFunc(stops, func(s history.Stop) bool { return t.strikesOwner(f, s) })
-	}) {
+	} else if r.watched != 0 && !t.mayLackChecksums(r, stops) {
 		t.violate(history.Checksums, r.span().To, "%s arrived without checksums%s", r.ID, t.describe(r.span()))
+	}
+	if r.ToNode == "" && len(r.Replicas) > 0 && t.knownSick(r.Replicas[0], r.span()) {
+		t.violate(history.Placement, r.span().From, "%s went to %s, which was known to be sick%s", r.ID, r.Replicas[0], t.describe(r.span()))
 	}
 	if freeze > freezeLimit && !slices.ContainsFunc(stops, func(s history.Stop) bool { return t.excuse(s).why != "" }) {
 		t.violate(history.Freeze, r.span().To, "%s reports a freeze of %v%s", r.ID, freeze, t.describe(r.span()))
 	}
+}
+
+// mayLackChecksums reports whether a drain's move had taken the place of the latest, which alone keeps them, before the watch
+// was answered, or whether a fault stopped the daemon that had to record them.
+func (t *trial) mayLackChecksums(r *request, stops []history.Stop) bool {
+	watch := history.Span{From: r.span().From, To: r.watched}
+	return slices.ContainsFunc(t.requests, func(later *request) bool { return later.drains() && watch.Holds(later.span().From) }) ||
+		slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool {
+			return !f.Kind.Sickens() && f.Kind != history.DiskFull && slices.ContainsFunc(stops, func(s history.Stop) bool { return t.strikesOwner(f, s) })
+		})
 }
 
 // cutover holds a move's freeze against the stop that was seen.

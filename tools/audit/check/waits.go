@@ -2,19 +2,16 @@ package check
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/tools/audit/history"
 )
 
 const (
-	// turning is the most of a wait that a node's fault at the gateway's site explains: the site has other gateways.
+	// turning is the most of a wait that the failure of a gateway explains: its site has others.
 	turning = time.Second
-
-	// settling is how long a client may take to change to its desktop's own node.
-	settling = 3 * time.Second
 
 	// resuming is how long a connection may take to go on. A wait's own limit is the rest of retryLimit.
 	resuming = retryLimit - freezeLimit
@@ -50,34 +47,31 @@ func (t *trial) waits() {
 // excusedIn returns the spans in which faults were on the path of a wait.
 func (t *trial) excusedIn(wait history.Span) (spans []history.Span) {
 	hosts, gateways := t.hosts(wait), t.gateways(wait)
-	var homes []string
-	for _, host := range hosts {
-		homes = append(homes, history.Site(host))
-	}
+	homes, entries := sitesOf(hosts), sitesOf(gateways)
 	for _, s := range t.Stops {
 		if s.Meets(wait) && s.Length() > freezeLimit && t.excuse(s).why != "" { // it is judged as a stop
 			spans = append(spans, history.Span{From: s.From, To: s.To + resuming})
 		}
 	}
-	if several := t.overlapping(wait, slices.Concat(homes, gateways)...); several != nil {
+	if several := t.overlapping(wait, slices.Concat(homes, entries)...); several != nil {
 		spans = append(spans, history.Span{From: several[0].From, To: t.recoveredFromAll(several) + resuming})
 	}
 	for _, f := range t.faultsIn(wait) {
 		whole := history.Span{From: f.From, To: min(t.recovered(f), f.Felt().To) + resuming}
-		atGateway, atHome := slices.ContainsFunc(gateways, f.Touches), slices.ContainsFunc(homes, f.Touches)
+		atGateway, atHome := slices.ContainsFunc(entries, f.Touches), slices.ContainsFunc(homes, f.Touches)
 		switch {
 		case f.Kind == history.SlowDisk:
 		case slices.ContainsFunc(hosts, f.Strikes):
 			spans = append(spans, whole)
 		case f.Kind == history.Cut || f.Kind == history.CutOneWay:
-			if atGateway && atHome && len(slices.Compact(slices.Concat(homes, gateways))) > 1 {
+			if atGateway && atHome && len(slices.Compact(slices.Concat(homes, entries))) > 1 {
 				spans = append(spans, whole)
 			}
 		case f.Kind.OnSite():
 			if atGateway || atHome {
 				spans = append(spans, whole)
 			}
-		case !atGateway || f.Kind == history.KillDesktops || t.entersByHost(history.Span{From: f.From - settling, To: wait.To}):
+		case !slices.ContainsFunc(gateways, f.Strikes) || f.Kind == history.KillDesktops || f.Kind == history.DiskFull:
 		case f.Kind.Sickens():
 			spans = append(spans, whole)
 		default:
@@ -112,24 +106,45 @@ func (t *trial) hosts(span history.Span) []string {
 	return slices.Compact(hosts)
 }
 
-// gateways returns the sites through which the store's user was connected in a span.
-func (t *trial) gateways(span history.Span) (sites []string) {
-	for _, n := range t.Notices {
-		_, site, found := strings.Cut(n.Text, "connected through ")
-		switch {
-		case !found || n.Service != history.KV || n.At > span.To:
-		case n.At < span.From:
-			sites = []string{site}
-		default:
-			sites = append(sites, site)
-		}
+func sitesOf(nodes []string) (sites []string) {
+	for _, node := range nodes {
+		sites = append(sites, history.Site(node))
 	}
 	return sites
 }
 
-// entersByHost reports whether the user and the desktop were at one site throughout a span, with no change of host.
-// The gateway is then the host itself.
-func (t *trial) entersByHost(span history.Span) bool {
-	hosts, gateways := t.hosts(span), t.gateways(span)
-	return len(hosts) == 1 && len(gateways) == 1 && gateways[0] == history.Site(hosts[0])
+// routeNotice is how `connect` names its gateway, and one that it has left because that failed.
+var routeNotice = regexp.MustCompile(`the gateway is ([^,]+)(?:, in place of gateway ([^:]+))?`)
+
+// gateways returns the nodes through which the store's user was connected in a span.
+func (t *trial) gateways(span history.Span) (nodes []string) {
+	for _, n := range t.Notices {
+		switch route := routeNotice.FindStringSubmatch(n.Text); {
+		case route == nil || n.Service != history.KV || n.At > span.To+grain:
+		case n.At < span.From:
+			nodes = []string{route[1]}
+		default:
+			nodes = append(nodes, route[1])
+		}
+	}
+	return nodes
+}
+
+// gatewayChanges wants a client to give up a gateway only for a fault at its site, or at the desktop's.
+func (t *trial) gatewayChanges() {
+	for _, n := range t.Notices {
+		route := routeNotice.FindStringSubmatch(n.Text)
+		if route == nil || route[2] == "" {
+			continue
+		}
+		t.Counts["gateways given up"]++
+		before := history.Span{From: n.At - retryLimit, To: n.At}
+		sites := sitesOf(append(t.hosts(before), route[2]))
+		for _, r := range t.movesIn(before) {
+			sites = append(sites, r.To)
+		}
+		if !slices.ContainsFunc(t.faultsIn(before), func(f history.Fault) bool { return slices.ContainsFunc(sites, f.Touches) }) {
+			t.violate(history.Connection, n.At, "with no fault on its path, the user of %s was told %q%s", n.Service, n.Text, t.describe(before))
+		}
+	}
 }

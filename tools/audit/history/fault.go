@@ -69,6 +69,7 @@ func (k Kind) OnSite() bool { return k == SitePowerLoss || k == PauseMoves || k.
 type Fault struct {
 	Span
 	Repaired Instant // when the whole cluster was well again
+	Noticed  Instant `json:",omitempty"` // when an alarm was seen to name a sick node, if the audit looked
 	Kind     Kind
 	Target   string // a node or a site
 	Other    string `json:",omitempty"` // the second site of a cut

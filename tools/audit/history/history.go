@@ -13,6 +13,7 @@ type History struct {
 	Commands   []Command
 	Sightings  []Sighting
 	Orders     []Order
+	Trips      []Trip
 	Exchanges  []Exchange
 	Notices    []Notice
 	Notes      []Notes
@@ -51,7 +52,7 @@ const (
 	Busy    Role = "busy"    // a stand-in that writes its own disk, and saves notes
 	Large   Role = "large"   // a busy one that is large enough to be loaded ahead
 	Linux   Role = "linux"   // a virtual machine that checks its own memory and disk
-	Ordered Role = "ordered" // has no user, and is stopped, deleted and restored by orders of which some are delayed
+	Ordered Role = "ordered" // nobody connects to it, and operators stop, start, move, delete and restore it
 )
 
 // HotPages is how many pages of a stand-in's memory ever change, besides its first and those of its services.
@@ -85,6 +86,8 @@ const (
 	Outcomes    Rule = "outcomes"
 	Reports     Rule = "reports"
 	Orders      Rule = "orders"
+	Ready       Rule = "ready"
+	Placement   Rule = "placement"
 	Erasure     Rule = "erasure"
 	LostSite    Rule = "lost-site"
 	Daemons     Rule = "daemons"

@@ -71,6 +71,9 @@ type Move struct {
 	Requested, Ended    time.Time `json:",omitzero"`
 	Freeze              Duration  `json:",omitzero"`
 	Source, Destination Sums      `json:",omitzero"`
+	Sent                int64     `json:"bytes_sent,string,omitempty"`
+	Attempts            int       `json:",omitempty"`
+	SourceReplicas      []string  `json:"source_replicas,omitempty"`
 	Replicas            []string  `json:"destination_replicas,omitempty"`
 }
 
@@ -123,12 +126,21 @@ type Sighting struct {
 	Epoch             uint64
 }
 
-// An Order is one that the network held back, while later orders for the same desktop were given and answered.
+// A Trip is an answer of `driftdesk desktop ready` that a desktop is ready, and the move that was then made.
+type Trip struct {
+	Span
+	Desktop, Site string
+	Within, Lacks int64   // bytes: what was asked, and what was said
+	Compared      Instant // as of which it was said
+	Move          Move
+}
+
+// An Order is one that the network held back, while later orders for the same thing were given and answered.
 type Order struct {
 	Span
-	Desktop       string
+	Desktop       string // empty for a site, a node or an image
 	Delayed       string // the command
 	Later         string // those that overtook it
 	Heard         bool   // the node answered it, once it was let through
-	Before, After string // what the desktop was shown as, before it was let through and some time after
+	Before, After string // what it was shown as, before it was let through and some time after
 }

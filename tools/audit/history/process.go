@@ -14,11 +14,14 @@ type Stop struct {
 	WasEpoch, Epoch uint64  // likewise
 	NewProcess      bool    `json:",omitempty"`
 	Found           Instant // when the next run's process was first seen
-	Filled, Changed int     `json:",omitempty"` // pages of the old process that are not zeros, and pages in which the new one differs
+	Booted          bool    `json:",omitempty"` // that process was not started to take over another's memory
+
+	// Pages of the old process that are not zeros, those in which the new one differs, and those that have become zeros.
+	Filled, Changed, Zeroed int `json:",omitempty"`
 }
 
-// Rebooted reports whether the desktop lost its memory. Each boot fills it differently.
-func (s Stop) Rebooted() bool { return s.Changed > s.Filled/2 }
+// Rebooted reports whether the desktop's next process booted. Rule Memory finds one that lost its memory otherwise.
+func (s Stop) Rebooted() bool { return s.Booted }
 
 func (s Stop) String() string {
 	return fmt.Sprintf("%v to %v from %s, %s to %s in epoch %d, rebooted=%t", s.Length().Round(time.Millisecond),

@@ -11,6 +11,9 @@ const (
 // ZeroEvery says which versions of a cell are zeros: the positive multiples of it.
 const ZeroEvery = 7
 
+// Block is the size of the largest cell that is written whole or not at all.
+const Block = 4096
+
 // An Access is a read or a write of neighbouring cells of a desktop's disk.
 // Each cell has one writer, who numbers its versions from 1, and any number of readers.
 type Access struct {
@@ -18,6 +21,7 @@ type Access struct {
 	Desktop  string
 	Via      string // the node on whose machine `driftdesk disk serve` ran
 	Write    bool   `json:",omitempty"`
+	Export   bool   `json:",omitempty"` // the read was by `driftdesk desktop export`
 	Cell     int    // the first
 	Versions []int  // written or found, one for each cell
 	Err      string `json:",omitempty"`

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	block     = 4096
+	block     = history.Block
 	diskBytes = 16 << 20
 	writers   = 4 // of the small cells
 
@@ -189,11 +190,30 @@ func (c *diskClient) record(a history.Access, err error) {
 func (c *diskClient) sweep() {
 	began, data := history.Now(), make([]byte, diskBytes)
 	err := c.nbd.do(nbdRead, 0, data)
-	c.record(history.Access{Span: history.Since(began), Versions: c.versions(c.cells, data, 0)}, err)
-	for _, cell := range c.cells {
+	c.whole(history.Access{Span: history.Since(began), Via: c.via, Err: history.Text(err)}, data)
+}
+
+// export reads the whole disk again, with `desktop export`.
+func (d *disk) export(ctx context.Context) {
+	began, file := history.Now(), d.Path(".raw")
+	defer os.Remove(file)
+	r := d.Ask(ctx, "desktop", "export", d.Name, file)
+	data, err := os.ReadFile(file)
+	if err = cmp.Or(r.Failure(), err); err != nil || len(data) != diskBytes {
+		d.Log.Fail(history.Disk, d.Name, "its export has %d bytes: %v", len(data), err)
+		return
+	}
+	d.whole(history.Access{Span: history.Since(began), Via: r.Via, Export: true}, data)
+}
+
+// whole logs a read of the whole disk, and spoils the data.
+func (d *disk) whole(a history.Access, data []byte) {
+	a.Desktop, a.Versions = d.Name, d.versions(d.cells, data, 0)
+	d.Log.Add(a)
+	for _, cell := range d.cells {
 		copy(data[cell.offset:][:cell.size], baseImage()[cell.offset:])
 	}
-	if err == nil && !bytes.Equal(data, baseImage()) {
-		c.Log.Fail(history.Disk, c.Name, "it has changed where nobody wrote")
+	if a.Err == "" && !bytes.Equal(data, baseImage()) {
+		d.Log.Fail(history.Disk, d.Name, "it has changed where nobody wrote")
 	}
 }

@@ -28,7 +28,7 @@ var standIns = map[history.Role]struct{ memory, workload string }{
 	history.Quiet:   {"8MiB", dense + "dirty_mib_s = 4\ndisk_off = true\n"},
 	history.Busy:    {"8MiB", dense + working},
 	history.Large:   {"512MiB", sparse + working}, // the least that is loaded ahead
-	history.Ordered: {"1MiB", "dirty_mib_s = 0\ndisk_off = true\n"},
+	history.Ordered: {"1MiB", "dirty_mib_s = 0\ndisk_off = true\nmemory_mix = { random = 100 }\n"},
 }
 
 // The names of the images.
@@ -39,7 +39,10 @@ const (
 
 // Desktops returns those of an audit.
 func Desktops(linux bool) []history.Desktop {
-	all := []history.Desktop{{Name: "large", Role: history.Large}, {Name: kept, Role: history.Ordered}, {Name: remade, Role: history.Ordered}}
+	all := []history.Desktop{{Name: "large", Role: history.Large}}
+	for _, name := range []string{kept, remade, commuter} {
+		all = append(all, history.Desktop{Name: name, Role: history.Ordered})
+	}
 	for i := range rig.Sites {
 		all = append(all, history.Desktop{Name: fmt.Sprint("quiet", i), Role: history.Quiet}, history.Desktop{Name: fmt.Sprint("busy", i), Role: history.Busy})
 	}
@@ -91,7 +94,7 @@ func Create(ctx context.Context, c *rig.Cluster, linuxDisk string) (*Load, error
 	for i, planned := range c.Desktops {
 		d := &desktop{Desktop: planned, Cluster: c, token: c.Path(".toml"), services: map[string]*rig.Server{}}
 		d.operator = &operator{desktop: d, draw: d.newDraw("operator")}
-		if d.Role == history.Quiet || d.Name == kept {
+		if d.Role == history.Quiet || d.Name == kept || d.Name == commuter {
 			d.disk = newDisk(d)
 		}
 		c.Log.Add(planned)
@@ -113,7 +116,11 @@ func (d *desktop) create(ctx context.Context, site string) error {
 	if err := os.WriteFile(workload, []byte(standIns[d.Role].workload), 0o600); err != nil {
 		return err
 	}
-	return shell.Run(ctx, append(args, "--image", standInImage, "--memory", standIns[d.Role].memory, "--workload", workload)...).Failure()
+	flags := []string{"--image", standInImage, "--memory", standIns[d.Role].memory, "--workload", workload}
+	if d.Name == commuter {
+		return d.createFromSheet(ctx, shell, site, flags...)
+	}
+	return shell.Run(ctx, append(args, flags...)...).Failure()
 }
 
 // newDraw returns the random stream that the seed, the desktop and a purpose decide.
@@ -163,14 +170,17 @@ func (l *Load) Start() error {
 	return nil
 }
 
-// DelayOrders sets operators to work whose orders the network holds back.
-func (l *Load) DelayOrders() {
+// StartOrders sets operators to work whose orders the network holds back, and one who believes `desktop ready`.
+func (l *Load) StartOrders() {
 	for _, d := range l.desktops {
-		if d.Role == history.Ordered {
-			draw := d.newDraw("orders")
+		if draw := d.newDraw("orders"); d.Name == commuter {
+			l.repeat(func() { d.commute(l.life, l.working, draw) })
+		} else if d.Role == history.Ordered {
 			l.repeat(func() { d.overtake(l.life, draw) })
 		}
 	}
+	draw := rand.New(rand.NewPCG(l.cluster.Seed, 1))
+	l.repeat(func() { l.overtakeAtSite(l.life, draw) })
 }
 
 // Stop ends the work, sees the last moves to their ends, and reads the disks whole.
@@ -185,6 +195,7 @@ func (l *Load) Stop() {
 		}
 		if d.disk != nil {
 			d.disk.session(l.life, (*diskClient).sweep)
+			d.disk.export(l.life)
 		}
 	})
 }

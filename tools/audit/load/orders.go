@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/driftdesk/driftdesk/tools/audit/history"
 	"github.com/driftdesk/driftdesk/tools/audit/rig"
@@ -46,10 +45,6 @@ var races = map[string][]race{
 
 // overtake plays one race. It gives up on one whose other orders are not all granted, since faults go on meanwhile.
 func (d *desktop) overtake(ctx context.Context, draw *rand.Rand) {
-	const (
-		firstCall = 15 * time.Millisecond // by when a command has asked for the desktop's state, and has yet to hear from another site
-		actsIn    = 1500 * time.Millisecond
-	)
 	shown := d.settle(ctx)
 	if shown == nil {
 		return
@@ -61,41 +56,19 @@ func (d *desktop) overtake(ctx context.Context, draw *rand.Rand) {
 	draw.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	fill := strings.NewReplacer("NAME", d.Name, "ONE", others[0], "OTHER", others[1]).Replace
 	r := rig.Pick(draw, races[d.Name])
-	o := history.Order{Span: history.Since(history.Now()), Desktop: d.Name, Delayed: fill(r.delayed), Later: fill(r.later)}
 	if !d.give(ctx, fill(r.before), shown.Site) {
 		return
 	}
-	// Earlier releases send the order at once, and that is held back only from the start.
-	after := rig.Pick(draw, []time.Duration{0, firstCall, firstCall, firstCall})
-	delayed, err := d.Delay(ctx, rig.Pick(draw, d.Nodes(others[0])), after, strings.Fields(o.Delayed)...)
-	if delayed == nil || err != nil { // the node may be down
-		return
-	}
-	defer delayed.Drop()
-	if d.give(ctx, o.Later, rig.Pick(draw, d.Sites())) {
-		o.Before = d.describe(ctx)
-		o.Heard = delayed.Deliver(ctx, actsIn)
-		o.After, o.To = d.describe(ctx), history.Now()
-		d.Log.Add(o)
-	}
+	d.Play(ctx, draw, rig.Race{
+		Desktop: d.Name, Site: shown.Site, Delayed: fill(r.delayed), Later: fill(r.later), Describe: d.describe,
+		Overtake: func(ctx context.Context) bool { return d.give(ctx, fill(r.later), rig.Pick(draw, d.Sites())) },
+	})
 }
 
-// give gives orders that have semicolons between them, and reports whether all were granted.
+// give is Give, and also takes the order "create".
 func (d *desktop) give(ctx context.Context, orders, createAt string) bool {
-	for order := range strings.SplitSeq(orders, "; ") {
-		switch order {
-		case "":
-		case "create":
-			if d.create(ctx, createAt) != nil {
-				return false
-			}
-		default:
-			if !d.Ask(ctx, strings.Fields(order)...).Granted() {
-				return false
-			}
-		}
-	}
-	return true
+	before, after, creates := strings.Cut(orders, "create")
+	return d.Give(ctx, before) && (!creates || d.create(ctx, createAt) == nil && d.Give(ctx, after))
 }
 
 // describe returns what orders can change of a desktop, and faults cannot.

@@ -47,7 +47,11 @@ func (d *desktop) tell(service string) func(string) {
 
 // serve runs `driftdesk connect` on the user's laptop. It asks for no moves, so that the audit knows of every request.
 func (d *desktop) serve(ctx context.Context, token, service string, tell func(string)) (*rig.Server, error) {
-	return d.Laptop(d.Name, token).Serve(ctx, tell, "connect", d.Name, "--service", service, "--follow=false", "--interval", "200ms")
+	laptop := d.Laptop(d.Name, token)
+	if service == history.KV { // whose waits are judged, which needs a client that names its gateway
+		laptop = laptop.Upgraded()
+	}
+	return laptop.Serve(ctx, tell, "connect", d.Name, "--service", service, "--follow=false", "--interval", "200ms")
 }
 
 func (d *desktop) connect(ctx context.Context, service string) error {

@@ -50,9 +50,9 @@ func (c *Cluster) begin(ctx context.Context, f history.Fault) (testbed.Undo, err
 	case history.RottenLayer:
 		return nothing, c.Watcher.RotLayers(f.Target)
 	case history.Drain:
-		return c.order(ctx, []string{"node", "drain", f.Target, "--detach"}, "node", "undrain", f.Target), nil
+		return c.upkeep(ctx, f, "node drain --detach "+f.Target, "node undrain "+f.Target), nil
 	case history.PauseMoves:
-		return c.order(ctx, []string{"moves", "pause", "--site", f.Target}, "moves", "resume", "--site", f.Target), nil
+		return c.upkeep(ctx, f, "moves pause --site "+f.Target, "moves resume --site "+f.Target), nil
 	case history.SlowDisk:
 		return c.bed.SlowDisk(node, slowSync)
 	case history.SitePowerLoss:
@@ -76,12 +76,6 @@ func (c *Cluster) begin(ctx context.Context, f history.Fault) (testbed.Undo, err
 type nodeFault func(cluster.Node) (testbed.Undo, error)
 
 func nothing() error { return nil }
-
-// order gives an operator's order, which another fault may keep from being answered, and returns what takes it back.
-func (c *Cluster) order(ctx context.Context, give []string, takeBack ...string) testbed.Undo {
-	c.Ask(ctx, give...)
-	return func() error { return c.Ask(ctx, takeBack...).Failure() }
-}
 
 // flicker keeps beginning and ending a fault, until it is undone.
 func flicker(node cluster.Node, begin nodeFault, on, off time.Duration) testbed.Undo {

@@ -150,7 +150,7 @@ func (in *Injector) play(ctx context.Context, blows ...blow) error {
 			undo, err := in.begin(ctx, b.Fault)
 			if err == nil {
 				if b.length == longSickness && len(blows) == 1 {
-					in.awaitAlarm(ctx, b.Fault)
+					b.Noticed = in.awaitAlarm(ctx, b.Fault)
 				}
 				Rest(ctx, b.From+b.length-history.Now())
 				err = undo()

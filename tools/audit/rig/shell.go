@@ -56,6 +56,12 @@ func (c *Cluster) shell(machine string, client func() (string, error)) Shell {
 	return s
 }
 
+// Upgraded returns the shell with the release that is being audited.
+func (s Shell) Upgraded() Shell {
+	s.binary = s.cluster.Binary
+	return s
+}
+
 func (s Shell) start(ctx context.Context, stdout, stderr io.Writer, args ...string) (*exec.Cmd, error) {
 	client, err := s.client()
 	if err != nil {

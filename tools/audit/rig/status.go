@@ -17,6 +17,11 @@ type siteStatus struct {
 	Leader   string
 	Degraded int `json:"degraded_desktops"`
 	Alarms   []string
+	Paused   bool `json:"moves_paused"`
+	Nodes    []struct {
+		Name     string
+		Draining bool
+	}
 }
 
 // status asks a node about its own site.
@@ -26,19 +31,20 @@ func (c *Cluster) status(ctx context.Context, node string) (siteStatus, error) {
 	return answer.Sites[0], err
 }
 
-// awaitAlarm wants the site of a sick node to name it in time.
-func (c *Cluster) awaitAlarm(ctx context.Context, f history.Fault) {
+// awaitAlarm wants the site of a sick node to name it in time. It returns when that was seen, or zero.
+func (c *Cluster) awaitAlarm(ctx context.Context, f history.Fault) history.Instant {
 	peers := slices.DeleteFunc(c.Nodes(history.Site(f.Target)), f.Strikes)
 	for Rest(ctx, 500*time.Millisecond) {
 		s, err := c.status(ctx, peers[0])
 		if slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, f.Target) }) {
-			return
+			return history.Now()
 		}
 		if history.Now() > f.From+noticeWithin {
 			c.Log.Fail(history.Reports, "", "%v after the start of %s on %s, no alarm names it: %+v, %v", noticeWithin, f.Kind, f.Target, s, err)
-			return
+			break
 		}
 	}
+	return 0
 }
 
 // Well says why the cluster is not ready for another fault, if it is not.

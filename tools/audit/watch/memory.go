@@ -11,7 +11,6 @@ import (
 
 // compare counts the pages in which a process's memory differs from its predecessor's.
 // It leaves out those of a stand-in's services, at the end, whose content their user checks.
-// A virtual machine that is booting changes much at once, so of its pages only those count that have become zeros.
 func (d *desktop) compare(old, next *process, s *history.Stop) {
 	const stride = 64 * pageSize
 	info, err := old.memory.Stat()
@@ -37,8 +36,11 @@ func (d *desktop) compare(old, next *process, s *history.Stop) {
 			if !bytes.Equal(before, zeros) {
 				s.Filled++
 			}
-			if !bytes.Equal(before, after) && (d.Role != history.Linux || bytes.Equal(after, zeros)) {
-				s.Changed++
+			if bytes.Equal(before, after) {
+				continue
+			}
+			if s.Changed++; bytes.Equal(after, zeros) {
+				s.Zeroed++
 			}
 		}
 	}

@@ -23,6 +23,7 @@ const pageSize = 4096
 type process struct {
 	pid, pidfd int
 	node       string
+	arriving   bool // it was started to take over the memory of another
 	control    []byte
 	memory     *os.File // not mapped, since that would fill its holes
 	found      history.Instant
@@ -61,6 +62,7 @@ func (p *process) close() {
 
 var (
 	desktopName = regexp.MustCompile(`"Desktop":"([^"]+)"`)
+	arriving    = regexp.MustCompile(`"Arriving":(\w+)`)
 	nodeName    = regexp.MustCompile("\x00DRIFTDESK_NODE=([^\x00]+)")
 )
 
@@ -85,7 +87,7 @@ func attach(pid int) *process {
 	if err != nil {
 		return nil
 	}
-	p := &process{pid: pid, pidfd: pidfd, node: variable(pid, nodeName), found: history.Now()}
+	p := &process{pid: pid, pidfd: pidfd, node: variable(pid, nodeName), arriving: variable(pid, arriving) == "true", found: history.Now()}
 	descriptors, _ := filepath.Glob(procPath(pid, "fd/*"))
 	for _, path := range descriptors {
 		if target, _ := os.Readlink(path); strings.HasPrefix(target, "/memfd:") {

@@ -72,6 +72,7 @@ func (d *desktop) ran(p *process, epoch uint64) {
 	if old := d.last; old != nil {
 		s := d.openStop()
 		s.To, s.Came, s.Epoch, s.NewProcess, s.Found = max(p.idle, s.From), p.node, epoch, p != old, p.found
+		s.Booted = s.NewProcess && !p.arriving
 		d.chores <- func() {
 			if s.NewProcess {
 				d.compare(old, p, &s)
