@@ -118,6 +118,10 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a freeze is reported as shorter", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(100 * ms) }) }, []Rule{Reports}},
 		{"a freeze is reported as longer", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(400 * ms) }) }, []Rule{Reports}},
 		{"a stall is not reported", func(r R) { r.crash(); r.shown().Stalls = nil }, []Rule{Reports}},
+		{"short stalls push out a reboot", func(r R) {
+			r.crash()
+			r.shown().Stalls = slices.Repeat([]Stall{{Ended: date(50_000)}}, 8)
+		}, []Rule{Reports}},
 		{"it may run, and does no work", func(r R) { r.Runs[1] = run("b/1", 10_700, 60_000) }, []Rule{Freeze}},
 		{"a stop for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop for both peers' crashes", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(23_000) }, nil},

@@ -143,8 +143,12 @@ func (t *trial) blamesASickNode(m history.Move, span history.Span) bool {
 	})
 }
 
+// mixed reports whether some node ran the last release at an instant.
+func (t *trial) mixed(at history.Instant) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return f.Kind == history.Upgrade && f.Felt().To > at })
+}
+
 // metOldRelease reports whether a move named a sick node while some node ran the last release, which only gives up in the end.
 func (t *trial) metOldRelease(r *request) bool {
-	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return f.Kind == history.Upgrade && f.From > r.span().From }) &&
-		slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
+	return t.mixed(r.span().From) && slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
 }

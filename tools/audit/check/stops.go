@@ -50,9 +50,10 @@ func (t *trial) stop(s history.Stop, limit time.Duration) {
 }
 
 // reported reports whether `desktop show` ever listed a stall for a stop, or later stalls had filled its list before the first look.
+// Only in the last release can they push out a reboot.
 func (t *trial) reported(s history.Stop) bool {
 	const listed = 8
-	if i := slices.IndexFunc(t.Commands, func(c history.Command) bool { return c.Shown != nil && c.From > s.To }); i >= 0 {
+	if i := slices.IndexFunc(t.Commands, func(c history.Command) bool { return c.Shown != nil && c.From > s.To }); i >= 0 && (!s.Rebooted() || t.mixed(s.From)) {
 		if stalls := t.Commands[i].Shown.Stalls; len(stalls) >= listed && history.At(stalls[0].Ended) > s.To {
 			return true
 		}
