@@ -103,6 +103,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | Entry | Subject |
 |---|---|
 | [gateway](gateway.md) | Connections that outlive moves and gateways |
+| [leaving-a-gateway](leaving-a-gateway.md) | False changes of gateway, and the causes of users' long waits |
 | [following](following.md) | When a desktop should follow its user |
 | [user-tokens](user-tokens.md) | Tokens that can be revoked without a global quorum |
 
