@@ -28,10 +28,10 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a new process has the old epoch", func(r R) { r.Stops[0].Epoch = 1 }, []Rule{Epochs}},
 		{"an epoch is shown to fall", func(r R) { r.Sightings[0].Epoch = 3 }, []Rule{Epochs}},
 		{"two hosts share an epoch", func(r R) { r.shown().Epoch = 1 }, []Rule{Epochs}},
-		{"a source in doubt shows the old epoch", func(r R) {
-			r.fault(IsolateSite, "a", 58_000, 60_000)
-			r.Sightings[0].Epoch, r.shown().State, r.shown().Site = 3, Held, "a"
-		}, nil},
+		{"a source in doubt shows the old epoch", func(r R) { r.fault(IsolateSite, "a", 10_200, 15_000); r.doubt(true) }, nil},
+		{"a source that cannot hear its destination does", func(r R) { r.fault(IsolateSite, "b", 10_200, 15_000); r.doubt(true) }, nil},
+		{"a source hides its doubt", func(r R) { r.fault(IsolateSite, "a", 10_200, 15_000); r.doubt(false) }, []Rule{Epochs}},
+		{"a source is in doubt for no reason", func(r R) { r.fault(IsolateSite, "c", 10_200, 15_000); r.doubt(true) }, []Rule{Epochs}},
 
 		{"a write is lost", func(r R) { r.Accesses[2].Versions[0] = 1 }, []Rule{Disk}},
 		{"a cell is garbled", func(r R) { r.Accesses[2].Versions[0] = Garbled }, []Rule{Disk}},

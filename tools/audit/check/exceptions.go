@@ -106,12 +106,22 @@ func (t *trial) inDoubt(f history.Fault, s history.Stop) bool {
 	})
 }
 
-// shownInDoubt reports whether an answer may be from a source that is cut off in a cutover, and so cannot know the verdict.
-func (t *trial) shownInDoubt(state, site string, span history.Span) bool {
-	faults := t.faultsIn(span)
-	return state == history.Held && slices.ContainsFunc(faults, func(f history.Fault) bool {
-		return f.Touches(site) && (f.Kind == history.IsolateSite || len(faults) > 1)
+// inDoubtAt reports whether faults may keep a site from hearing the verdict on a cutover, by taking every path to the other end.
+func (t *trial) inDoubtAt(site string, span history.Span) bool {
+	faults, ends := t.faultsIn(span), []string{site}
+	for _, s := range t.Stops {
+		if history.Site(s.Left) == site && slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Felt().Widen(retryLimit).Meets(s.Span) }) {
+			ends = append(ends, history.Site(s.Came))
+		}
+	}
+	return slices.ContainsFunc(faults, func(f history.Fault) bool {
+		return slices.ContainsFunc(ends, f.Touches) && (f.Kind == history.IsolateSite || f.Kind == history.SitePowerLoss || len(faults) > 1)
 	})
+}
+
+// shownInDoubt reports whether an answer is from such a site, and says so. The last release cannot.
+func (t *trial) shownInDoubt(s history.Sighting) bool {
+	return s.State == history.Held && (s.InDoubt || t.mixed(s.From)) && t.inDoubtAt(s.Site, s.Span)
 }
 
 // mayRefuse reports whether a refusal blames the disk of a node that the audit had filled, or a drain that it had caused.

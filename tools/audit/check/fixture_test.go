@@ -131,6 +131,13 @@ func (r *record) sicken(node string) {
 	r.Faults[0].Noticed = 7000 * ms
 }
 
+// doubt has the source show the desktop as held, after the destination has shown it running.
+func (r *record) doubt(saysSo bool) {
+	r.Sightings = append(r.Sightings,
+		history.Sighting{Span: span(11_000, 11_010), Desktop: "d", State: history.Running, Site: "b", Host: "b/1", Epoch: 2},
+		history.Sighting{Span: span(12_000, 13_000), Desktop: "d", State: history.Held, Site: "a", Host: "a/1", Epoch: 1, InDoubt: saysSo})
+}
+
 func (r *record) dropChecksums() {
 	r.move(func(m *history.Move) { m.Source, m.Destination = history.Sums{}, history.Sums{} })
 }

@@ -42,7 +42,7 @@ func (t *trial) epochs() {
 	sightings := slices.Clone(t.Sightings)
 	for _, c := range t.Commands {
 		if d := c.Shown; d != nil {
-			sightings = append(sightings, history.Sighting{Span: c.Span, State: d.State, Site: d.Site, Host: d.Host, Epoch: d.Epoch})
+			sightings = append(sightings, d.Sighting(t.Name, c.Span))
 		}
 	}
 	slices.SortFunc(sightings, func(a, b history.Sighting) int { return cmp.Compare(a.From, b.From) })
@@ -52,8 +52,8 @@ func (t *trial) epochs() {
 		for ; len(byEnd) > 0 && byEnd[0].To < s.From; byEnd = byEnd[1:] {
 			highest = max(highest, byEnd[0].Epoch)
 		}
-		if s.Epoch < highest && !t.shownInDoubt(s.State, s.Site, s.Span) {
-			t.violate(history.Epochs, s.From, "it was shown as %s on %s in epoch %d, after epoch %d", s.State, s.Host, s.Epoch, highest)
+		if s.Epoch < highest && !t.shownInDoubt(s) {
+			t.violate(history.Epochs, s.From, "it was shown as %s on %s in epoch %d, after epoch %d%s", s.State, s.Host, s.Epoch, highest, t.describe(s.Span))
 		}
 		if s.State == history.Running {
 			if hosts[s.Epoch] = cmp.Or(hosts[s.Epoch], s.Host); hosts[s.Epoch] != s.Host {

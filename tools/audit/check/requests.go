@@ -20,9 +20,6 @@ type request struct {
 	cancelled    *history.Command // once that has been answered
 }
 
-// drains reports whether a site made the request by itself.
-func (r *request) drains() bool { return strings.HasPrefix(r.ID, "drain-") }
-
 // span lasts as long as the move.
 func (r *request) span() history.Span {
 	if !r.Over() {
@@ -67,7 +64,7 @@ func (t *trial) commands() {
 
 // shown finds every recent request in the desktop's history, in order.
 func (t *trial) shown(c history.Command) {
-	if t.shownInDoubt(c.Shown.State, c.Shown.Site, c.Span) {
+	if t.shownInDoubt(c.Shown.Sighting(t.Name, c.Span)) {
 		return
 	}
 	moves := c.Shown.Moves
@@ -94,7 +91,7 @@ func (t *trial) shown(c history.Command) {
 // adoptDrain takes a move that a site has made to empty a node. The site may also cancel it.
 func (t *trial) adoptDrain(m history.Move) {
 	at, drain := history.At(m.Requested), &request{Move: history.Move{ID: m.ID, Requested: m.Requested}, cancelSent: true}
-	if !drain.drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
+	if !drain.Drains() || slices.ContainsFunc(t.requests, func(r *request) bool { return r.ID == m.ID }) {
 		return
 	}
 	if !slices.ContainsFunc(t.drainsIn(history.Span{From: at, To: at}), func(f history.Fault) bool {
@@ -111,6 +108,9 @@ func (t *trial) adoptDrain(m history.Move) {
 }
 
 func (t *trial) hear(r *request, m history.Move, at history.Instant) {
+	if r.State == history.Arrived && m.InDoubt && t.inDoubtAt(m.From, history.Span{From: at, To: at}) {
+		return
+	}
 	old := r.Move
 	r.Move = m
 	switch {
@@ -218,7 +218,7 @@ func (t *trial) arrival(r *request) {
 // was answered, or whether a fault stopped the daemon that had to record them.
 func (t *trial) mayLackChecksums(r *request, stops []history.Stop) bool {
 	watch := history.Span{From: r.span().From, To: r.watched}
-	return slices.ContainsFunc(t.requests, func(later *request) bool { return later.drains() && watch.Holds(later.span().From) }) ||
+	return slices.ContainsFunc(t.requests, func(later *request) bool { return later.Drains() && watch.Holds(later.span().From) }) ||
 		slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool {
 			return !f.Kind.Sickens() && f.Kind != history.DiskFull && slices.ContainsFunc(stops, func(s history.Stop) bool { return t.strikesOwner(f, s) })
 		})

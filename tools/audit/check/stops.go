@@ -54,7 +54,9 @@ func (t *trial) stop(s history.Stop, limit time.Duration) {
 func (t *trial) reported(s history.Stop) bool {
 	const listed = 8
 	if i := slices.IndexFunc(t.Commands, func(c history.Command) bool { return c.Shown != nil && c.From > s.To }); i >= 0 && (!s.Rebooted() || t.mixed(s.From)) {
-		if stalls := t.Commands[i].Shown.Stalls; len(stalls) >= listed && history.At(stalls[0].Ended) > s.To {
+		if stalls := t.Commands[i].Shown.Stalls; len(stalls) >= listed && !slices.ContainsFunc(stalls, func(stall history.Stall) bool {
+			return !stall.Rebooted && history.At(stall.Ended) <= s.To
+		}) {
 			return true
 		}
 	}

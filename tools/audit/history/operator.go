@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
 // The exit codes of driftdesk that the rules tell apart.
 const (
@@ -72,6 +76,7 @@ type Move struct {
 	Freeze              Duration  `json:",omitzero"`
 	Source, Destination Sums      `json:",omitzero"`
 	Sent                int64     `json:"bytes_sent,string,omitempty"`
+	InDoubt             bool      `json:"in_doubt,omitempty"`
 	Attempts            int       `json:",omitempty"`
 	SourceReplicas      []string  `json:"source_replicas,omitempty"`
 	Replicas            []string  `json:"destination_replicas,omitempty"`
@@ -86,6 +91,9 @@ func (m *Move) Over() bool {
 	return false
 }
 
+// Drains reports whether a site made the move by itself.
+func (m *Move) Drains() bool { return strings.HasPrefix(m.ID, "drain-") }
+
 // Sums are one side's checksums at the pause.
 type Sums struct{ Memory, Disk string }
 
@@ -96,6 +104,11 @@ type Shown struct {
 	Pin                     *struct{} `json:",omitempty"`
 	Moves                   []Move    `json:",omitempty"`
 	Stalls                  []Stall   `json:",omitempty"`
+}
+
+// Sighting returns where the answer says that the desktop is.
+func (s *Shown) Sighting(desktop string, span Span) Sighting {
+	return Sighting{span, desktop, s.State, s.Site, s.Host, s.Epoch, slices.ContainsFunc(s.Moves, func(m Move) bool { return m.InDoubt })}
 }
 
 // A Stall is a long stop, as the cluster reports it.
@@ -124,6 +137,7 @@ type Sighting struct {
 	Desktop           string
 	State, Site, Host string
 	Epoch             uint64
+	InDoubt           bool `json:",omitempty"` // it says that a move may have arrived
 }
 
 // A Trip is an answer of `driftdesk desktop ready` that a desktop is ready, and the move that was then made.

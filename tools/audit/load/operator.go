@@ -126,7 +126,7 @@ func (o *operator) run(ctx context.Context, verb history.Verb, r request, args .
 func (d *desktop) sight(ctx context.Context) {
 	var shown history.Shown
 	if began := history.Now(); d.Ask(ctx, "desktop", "show", d.Name, "--json").Decode(&shown) == nil {
-		d.Log.Add(history.Sighting{Span: history.Since(began), Desktop: d.Name, State: shown.State, Site: shown.Site, Host: shown.Host, Epoch: shown.Epoch})
+		d.Log.Add(shown.Sighting(d.Name, history.Since(began)))
 	}
 	rig.Rest(ctx, 500*time.Millisecond)
 }

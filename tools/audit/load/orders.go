@@ -82,7 +82,7 @@ func (d *desktop) describe(ctx context.Context) string {
 	} else if err := r.Decode(&shown); err != nil {
 		return err.Error()
 	}
-	moving := slices.ContainsFunc(shown.Moves, func(m history.Move) bool { return !m.Over() })
+	moving := slices.ContainsFunc(shown.Moves, func(m history.Move) bool { return !m.Over() && !m.Drains() })
 	return fmt.Sprintf("at %s, stopped=%t, moving=%t, pinned=%t, of %s", shown.Site, shown.State == history.Stopped, moving, shown.Pin != nil, shown.User)
 }
 
