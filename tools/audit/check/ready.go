@@ -22,10 +22,7 @@ const (
 // only slowness, since the command should have seen it.
 func (t *trial) trips() {
 	for _, trip := range t.Trips {
-		changes := slices.ContainsFunc(t.everyFault, func(f history.Fault) bool {
-			return (f.Touches(trip.Site) || f.Touches(trip.Move.From) || trip.Move.From == "") &&
-				(history.Span{From: f.From, To: f.From + lead}.Meets(trip.Span) || f.Length() > 0 && trip.Holds(f.To) && !f.Kind.ExcusesNothing())
-		})
+		changes := slices.ContainsFunc(t.everyFault, func(f history.Fault) bool { return mayOutdate(f, trip) })
 		since := history.Span{From: trip.Compared, To: trip.To}
 		rebooted := slices.ContainsFunc(t.Stops, func(s history.Stop) bool { return s.Rebooted() && s.AtMost.Meets(since) })
 		faultless := len(t.faultsIn(trip.Span)) == 0
@@ -42,6 +39,17 @@ func (t *trial) trips() {
 			t.Counts["trips that were as ready as was said"]++
 		}
 	}
+}
+
+// mayOutdate reports whether a fault may have changed things between the answer and the end of the move.
+func mayOutdate(f history.Fault, trip history.Trip) bool {
+	switch {
+	case !f.Touches(trip.Site) && !f.Touches(trip.Move.From) && trip.Move.From != "":
+		return false
+	case f.Kind == history.DiskFull: // its node gives up one standby after another
+		return f.Widen(lead).Meets(trip.Span)
+	}
+	return history.Span{From: f.From, To: f.From + lead}.Meets(trip.Span) || trip.Holds(f.To) && !f.Kind.ExcusesNothing()
 }
 
 // writtenIn returns the bytes that the audit wrote to whole blocks in a span.
