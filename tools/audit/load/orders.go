@@ -40,6 +40,7 @@ var races = map[string][]race{
 		{"", "desktop assign NAME --user former", "desktop delete NAME --keep 0; create"},
 		{"desktop delete NAME", "desktop erase NAME", "desktop restore NAME; desktop start NAME"},
 		{"desktop delete NAME", "desktop erase NAME", "desktop erase NAME; create; desktop delete NAME"},
+		{"desktop delete NAME --keep 0", "desktop create NAME --user NAME --site ONE --image noise --memory 1MiB", "create; desktop delete NAME --keep 0"},
 	},
 }
 
