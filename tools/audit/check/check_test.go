@@ -78,6 +78,13 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a move changes after its end", func(r R) { r.Commands[1].Move.State = Skipped }, []Rule{Requests}},
 		{"a move is made twice", func(r R) { r.Commands[0].Move.Requested = date(8000) }, []Rule{Requests}},
 		{"a move is forgotten", func(r R) { r.shown().Moves = nil }, []Rule{Requests}},
+		{"a drain's next try takes the place of its last", func(r R) {
+			r.fault(Drain, "b/1", 50_000, 59_500)
+			first, again := r.Commands[2], r.Commands[2]
+			first.Shown = &Shown{Epoch: 2, Moves: []Move{r.shown().Moves[0], {ID: "drain-1", From: "b", Requested: date(55_000)}}}
+			r.shown().Moves = append(r.shown().Moves, Move{ID: "drain-2", From: "b", State: Cancelled, Requested: date(57_000), Ended: date(58_000)})
+			r.Commands = append(r.Commands[:2], first, again)
+		}, nil},
 		{"an ID is taken again", func(r R) { r.command(Reuse, 0, "") }, []Rule{Requests}},
 		{"an ID is not taken again", func(r R) { r.command(Reuse, ExitRefused, "in use") }, nil},
 		{"a cancelled move arrives", func(r R) { r.command(Cancel, 0, "") }, []Rule{Requests}},

@@ -71,6 +71,7 @@ func (t *trial) shown(c history.Command) {
 	for _, m := range moves {
 		t.adoptDrain(m)
 	}
+	t.forgetRetried(moves)
 	recent := t.requests[max(len(t.requests)-max(len(moves), history.Remembered), 0):]
 	if !slices.EqualFunc(recent, moves, func(r *request, m history.Move) bool { return r.ID == m.ID }) {
 		var want, got []string
@@ -105,6 +106,18 @@ func (t *trial) adoptDrain(m history.Move) {
 		later--
 	}
 	t.requests = slices.Insert(t.requests, later, drain)
+}
+
+// forgetRetried drops a drain's move whose place in the history the drain's next try has taken.
+func (t *trial) forgetRetried(shown []history.Move) {
+	lists := func(r *request) bool {
+		return slices.ContainsFunc(shown, func(m history.Move) bool { return m.ID == r.ID })
+	}
+	for i := len(t.requests) - 2; i >= max(len(t.requests)-len(shown)-1, 0); i-- {
+		if r, next := t.requests[i], t.requests[i+1]; r.Drains() && r.State != history.Arrived && !lists(r) && next.Drains() && lists(next) {
+			t.requests = slices.Delete(t.requests, i, i+1)
+		}
+	}
 }
 
 func (t *trial) hear(r *request, m history.Move, at history.Instant) {
