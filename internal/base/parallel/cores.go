@@ -50,6 +50,12 @@ type gauge struct {
 
 var machine gauge
 
+// loadFile stays open, since opening it costs far more than reading it. It is nil if it cannot be opened, and then reads nothing.
+var loadFile = sync.OnceValue(func() *os.File {
+	f, _ := os.Open("/proc/loadavg")
+	return f
+})
+
 // crowded reports whether so many other threads, for each of this process's cores, want one.
 func crowded(perCore float64) bool {
 	g := &machine
@@ -69,10 +75,11 @@ func crowded(perCore float64) bool {
 var Idle = func() bool { return !crowded(0.5) }
 
 func (g *gauge) count() {
-	text, _ := os.ReadFile("/proc/loadavg")
+	var text [128]byte
+	n, _ := loadFile().ReadAt(text[:], 0)
 	var average float64
 	g.counted, g.threads = time.Now(), 0
-	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &g.threads)
+	_, _ = fmt.Sscanf(string(text[:n]), "%f %f %f %d/", &average, &average, &average, &g.threads)
 }
 
 func (g *gauge) measure() {
