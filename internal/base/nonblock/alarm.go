@@ -17,6 +17,10 @@ type Alarm struct {
 	timer *os.File
 	raw   syscall.RawConn
 	rung  atomic.Bool
+
+	// These are the waiter's.
+	until clock.Time
+	look  func(fd uintptr) bool // due, bound once so that a Wait allocates nothing
 }
 
 // NewAlarm returns an alarm, which must be closed.
@@ -26,19 +30,24 @@ func NewAlarm() (*Alarm, error) {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
 	a := &Alarm{timer: os.NewFile(uintptr(fd), "alarm")}
+	a.look = a.due
 	a.raw, err = a.timer.SyscallConn()
 	return a, err
 }
 
 // Wait returns at the given time, or once there has been a Ring since it last returned. It fails only after Close.
 func (a *Alarm) Wait(until clock.Time) error {
-	return a.raw.Read(func(fd uintptr) bool {
-		if a.rung.Swap(false) || clock.Now() >= until {
-			return true
-		}
-		set(fd, until)
-		return a.rung.Swap(false) // that may have undone a Ring's setting
-	})
+	a.until = until
+	return a.raw.Read(a.look)
+}
+
+// due reports whether the wait is over, and otherwise sets the timer.
+func (a *Alarm) due(fd uintptr) bool {
+	if a.rung.Swap(false) || clock.Now() >= a.until {
+		return true
+	}
+	set(fd, a.until)
+	return a.rung.Swap(false) // that may have undone a Ring's setting
 }
 
 // Ring ends the current Wait, or else the next. Any goroutine may call it.
