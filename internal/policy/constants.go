@@ -72,6 +72,9 @@ const (
 	// goodputPerMille is what flows may send of a link's rate. Headers take 3.7%, and the rest is room for acknowledgements, retransmissions and control.
 	goodputPerMille = 945
 
+	// fullPerMille takes most of that room, on a crowded link where nobody waits and so nobody feels a queue.
+	fullPerMille = 957
+
 	// LANRate stands for the link inside a site, where a gigabit port or the encoder sets the pace.
 	LANRate = 128 << 20
 )
@@ -98,7 +101,7 @@ const (
 	// Moves are admitted as if they had this share of the link, since shorter ones will be requested meanwhile.
 	plannedShare = 0.8
 
-	cutoverTime = 200 * time.Millisecond // from the end of a move's rounds until it has arrived
+	cutoverTime = 500 * time.Millisecond // from the end of a move's long rounds until it has arrived, on a busy link
 
 	// A move counts as at most so many times shorter for being nearly due. It does so this long before, since even a small one takes that in a queue.
 	mostUrgency, urgentBefore = 1000.0, time.Second
@@ -186,7 +189,7 @@ const (
 	EncodingCores = 0.6
 
 	// A cost is estimated from a part of the pages, within bounds, unless a round has shown it recently.
-	samplePart, leastSamples, mostSamples = 32, 24, 256
+	samplePart, leastSamples, mostSamples = 16, 24, 256
 	recently                              = 200 * time.Millisecond
 	priceLife                             = time.Minute // while a transfer waits and its size hardly changes
 

@@ -65,7 +65,10 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 		p.lanes.count(s.ahead, total)
 		p.crowded = usefulExceed(s.ahead, carried(total, uplink.OnTime))
 	}
-	p.left = total - p.users.kept(total)
+	if p.crowded && len(s.waiting) == 0 {
+		p.total = total * fullPerMille / goodputPerMille
+	}
+	p.left = p.total - p.users.kept(total)
 	return p
 }
 

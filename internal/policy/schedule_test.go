@@ -200,6 +200,15 @@ func TestOnlyALinkWithTimeToSpareKeepsRoomForMoves(t *testing.T) {
 	}
 }
 
+func TestACrowdedLinkIsFilledFurtherOnlyWhileNobodyWaits(t *testing.T) {
+	b := newBench(usual)
+	b.after(0, demand(0, AheadClass, 20000*mib))
+	require.Greater(t, b.rate(0), b.whole())
+	require.Less(t, b.rate(0)*1500/1448, usual.Rate, "with headers")
+	b.after(0, demand(1, MoveClass, 900*mib))
+	require.Equal(t, b.whole(), b.rate(0)+b.rate(1))
+}
+
 func TestWhatAFlowCannotUseGoesToTheNext(t *testing.T) {
 	b := newBench(usual)
 	first := demand(0, MoveClass, 100*mib)
@@ -264,7 +273,7 @@ func TestFlowsAreNeverOfferedMoreThanTheLinkHas(t *testing.T) {
 // requireSound adds up what the flows would send at the rates that they were last told.
 func (b *bench) requireSound(t require.TestingT) {
 	var used int64
-	first := true
+	first, full := true, b.policy.Rate*fullPerMille/1000
 	urgent := slices.IndexFunc(b.waiting, func(e *entry) bool { return e.rank.standing == late })
 	if urgent < 0 {
 		urgent = len(b.waiting)
@@ -275,7 +284,7 @@ func (b *bench) requireSound(t require.TestingT) {
 		}
 		rate := e.grant.Rate
 		require.GreaterOrEqual(t, rate, int64(0))
-		require.LessOrEqual(t, rate, b.whole())
+		require.True(t, rate <= b.whole() || e.Class == AheadClass && rate <= full, "%d of %d", rate, b.whole())
 		if e.Class == AheadClass && !b.policy.CopyAhead {
 			require.Zero(t, rate)
 		} else if first {
@@ -284,7 +293,7 @@ func (b *bench) requireSound(t require.TestingT) {
 		}
 		used += min(rate, e.Limit, int64(float64(e.Bytes)/lookahead.Seconds())+e.Floor)
 	}
-	require.True(t, used <= b.whole() || !differs(used, b.whole()), "%d of %d", used, b.whole())
+	require.True(t, used <= b.whole() || !differs(used, b.whole()) || len(b.waiting) == 0 && !differs(used, full), "%d of %d", used, b.whole())
 }
 
 func TestALateMoveIsNotToldToWaitForTheCopyThatItReplaces(t *testing.T) {
