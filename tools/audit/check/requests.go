@@ -125,7 +125,9 @@ func (t *trial) hear(r *request, m history.Move, at history.Instant) {
 		return
 	}
 	old := r.Move
-	r.Move = m
+	if r.Move = m; len(m.Replicas) == 0 { // only the latest move keeps them
+		r.Replicas = old.Replicas
+	}
 	switch {
 	case !old.Requested.Equal(m.Requested):
 		t.violate(history.Requests, at, "%s was made twice: %+v, then %+v", m.ID, old, m)
@@ -219,9 +221,6 @@ func (t *trial) arrival(r *request) {
 	} else if r.watched != 0 && !t.mayLackChecksums(r, stops) {
 		t.violate(history.Checksums, r.span().To, "%s arrived without checksums%s", r.ID, t.describe(r.span()))
 	}
-	if r.ToNode == "" && len(r.Replicas) > 0 && t.knownSick(r.Replicas[0], r.span()) {
-		t.violate(history.Placement, r.span().From, "%s went to %s, which was known to be sick%s", r.ID, r.Replicas[0], t.describe(r.span()))
-	}
 	if freeze > freezeLimit && !slices.ContainsFunc(stops, func(s history.Stop) bool { return t.excuse(s).why != "" }) {
 		t.violate(history.Freeze, r.span().To, "%s reports a freeze of %v%s", r.ID, freeze, t.describe(r.span()))
 	}
@@ -237,9 +236,12 @@ func (t *trial) mayLackChecksums(r *request, stops []history.Stop) bool {
 		})
 }
 
-// cutover holds a move's freeze against the stop that was seen.
+// cutover holds a move against the stop that was seen.
 func (t *trial) cutover(r *request, s history.Stop) {
 	t.Counts["freezes compared"]++
+	if r.ToNode == "" && t.knownSick(s.Came, r.span()) {
+		t.violate(history.Placement, s.From, "%s went to %s, which was known to be sick%s", r.ID, s.Came, t.describe(r.span()))
+	}
 	if t.Role == history.Large && !slices.ContainsFunc(t.requests, func(other *request) bool { return other.To == r.To && other.span().Widen(grain).Holds(s.Found) }) {
 		t.Counts["moves into a process that was loaded ahead"]++
 	}
