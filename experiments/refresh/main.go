@@ -30,7 +30,7 @@ var (
 	habits     = flag.String("habits", "never,last,idle,crowded", "ways to copy ahead, separated by commas")
 	levelNames = flag.String("levels", "good", "levels of the codec, separated by commas")
 	freeOrder  = flag.Int("free-order", trace.MostOrder+1, "make zeros of free blocks of at least 2^`N` pages; Linux reports those from 9, and -1 is every free page")
-	byKind     = flag.Bool("kinds", false, "also give the bytes at Good for each kind of page")
+	byKind     = flag.Bool("kinds", false, "also give the bytes at the first level for each kind of page")
 	decode     = flag.Bool("decode", false, "decode each batch too")
 	workers    = flag.Int("workers", 4, "batches encoded at once")
 )
@@ -115,7 +115,7 @@ func (y *day) send(r refresh, tallies []*tally, encoders *errgroup.Group) {
 		}
 		if *byKind {
 			for k, part := range y.of.sortByKind(b) {
-				encoders.Go(func() error { tallies[0].addKind(k, part); return nil })
+				encoders.Go(func() error { tallies[0].addKind(k, part, r.most); return nil })
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"runtime"
@@ -58,8 +59,8 @@ func (t *tally) add(b *batch, most codec.Level) (err error) {
 	return err
 }
 
-func (t *tally) addKind(kind string, pages []codec.Page) {
-	size := len(codec.Encode(nil, pages, codec.Good))
+func (t *tally) addKind(kind string, pages []codec.Page, most codec.Level) {
+	size := len(codec.Encode(nil, pages, min(t.level, most)))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.kinds == nil {
@@ -78,14 +79,46 @@ func (d *desktop) sortByKind(b *batch) map[string][]codec.Page {
 	for _, p := range b.pages {
 		kind := "free, in blocks of 2 MiB"
 		switch use := trace.Use(d.uses[p.Number]); {
+		case use == trace.Program:
+			kind = "programs: " + looksLike(p.Content)
 		case use < trace.JustFreed:
-			kind = [...]string{trace.Kernel: "kernel", trace.Program: "programs", trace.FileCache: "file cache"}[use]
+			kind = [...]string{trace.Kernel: "kernel", trace.FileCache: "file cache"}[use]
 		case use < leastReported:
 			kind = "free, in smaller blocks"
 		}
 		parts[kind] = append(parts[kind], p)
 	}
 	return parts
+}
+
+// looksLike guesses what a page holds, from the words that are not zero.
+func looksLike(content []byte) string {
+	var all, pixels, pointers, text int
+	seen := map[byte]bool{}
+	for word := range slices.Chunk(content, 8) {
+		switch w := binary.LittleEndian.Uint64(word); {
+		case w == 0:
+			continue
+		case word[3] == word[7] && (word[3] == 0xff || word[3] == 0 && word[2] != 0 && word[6] != 0):
+			pixels++
+		case w>>40 != 0 && (w>>47 == 0 || w>>51 == 0x1fff):
+			pointers++
+		case w&0x8080808080808080 == 0 && w&0x6060606060606060 != 0:
+			text++
+		}
+		all, seen[word[0]], seen[word[7]] = all+1, true, true
+	}
+	switch {
+	case pixels > all*3/4:
+		return "pixels"
+	case pointers > all/8:
+		return "heap"
+	case text > all*3/4:
+		return "text"
+	case len(seen) > 230:
+		return "compressed"
+	}
+	return "other"
 }
 
 func mb(bytes ...int) string {
