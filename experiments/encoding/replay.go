@@ -2,16 +2,14 @@ package main
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/experiments/internal/mapped"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
@@ -106,18 +104,9 @@ func replay(dir string, length time.Duration, ages []time.Duration, search bool)
 func (d *desktop) at(n page.Number) []byte { return page.At(d.memory, int(n)) }
 
 func (d *desktop) addImage(path string) error {
-	file, err := os.Open(path)
+	data, err := mapped.File(path)
 	if err != nil {
 		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return fmt.Errorf("map %s: %w", path, err)
 	}
 	for n := range len(data) / page.Size {
 		if block := page.At(data, n); index(d.onDisk, block, codec.Ref{Source: codec.Base, Number: page.Number(n)}) && d.search {

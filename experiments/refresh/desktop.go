@@ -2,14 +2,11 @@ package main
 
 import (
 	"bytes"
-	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/driftdesk/driftdesk/experiments/internal/mapped"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/trace"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
@@ -71,18 +68,9 @@ func openDesktop(dir string, reported trace.Use) (*desktop, error) {
 }
 
 func (d *desktop) mapImage(path string) error {
-	file, err := os.Open(path)
+	image, err := mapped.File(path)
 	if err != nil {
 		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	image, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return fmt.Errorf("map %s: %w", path, err)
 	}
 	for n := range len(image) / page.Size {
 		v := zeros

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/move/codec"
+	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -66,6 +67,17 @@ func (w *watcher) scan(now time.Time) {
 	}
 }
 
+// noteWhole adds to the history of pages that are about to be copied ahead.
+func (w *watcher) noteWhole(todo pages) {
+	for _, volume := range order {
+		for _, p := range w.pack(volume, todo[volume]).pages {
+			if source.GoesWhole(&p) {
+				w.heat[volume].SentWhole(p.Number)
+			}
+		}
+	}
+}
+
 // choose returns those of the pages that pass a test, and what they come to.
 func (w *watcher) choose(from pages, test func(policy.Warmth) bool) (chosen pages, amount policy.Amount) {
 	for _, volume := range order {
@@ -116,6 +128,7 @@ func product(s *standby, leaves time.Duration, idle bool) habit {
 			if rounds = []refresh{{todo, codec.Good}}; policy.HasTime(bid.Need.Bytes, min(leaves-at, at), 1) {
 				rounds[0].most = codec.Dense
 			}
+			w.noteWhole(todo)
 			r.Sent(bid.Need.Bytes)
 			r.Confirmed(now)
 			r.Closed()

@@ -14,7 +14,7 @@ const sectors = 64
 func (s *Source) NoteAhead(p *Parcel) {
 	var whole []page.Number
 	for i := range p.pages {
-		if goesWhole(&p.pages[i]) {
+		if GoesWhole(&p.pages[i]) {
 			whole = append(whole, p.pages[i].Number)
 		}
 	}
@@ -25,8 +25,8 @@ func (s *Source) NoteAhead(p *Parcel) {
 	}
 }
 
-// goesWhole reports whether a page is sent with no older version, or differs from that in more than an eighth of its sectors.
-func goesWhole(p *codec.Page) bool {
+// GoesWhole reports whether a page is sent with no older version, or differs from that in more than an eighth of its sectors.
+func GoesWhole(p *codec.Page) bool {
 	if !p.HasContent() || p.Old == nil {
 		return p.HasContent()
 	}

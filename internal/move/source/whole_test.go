@@ -18,12 +18,12 @@ func TestARewriteGoesWholeAndSmallWritesDoNot(t *testing.T) {
 		}
 		return p
 	}
-	require.False(t, goesWhole(written(64, 10, 2000, 4000)))
-	require.True(t, goesWhole(written(1024, 0)))
+	require.False(t, GoesWhole(written(64, 10, 2000, 4000)))
+	require.True(t, GoesWhole(written(1024, 0)))
 
 	p := written(8, 0)
 	p.Old = nil
-	require.True(t, goesWhole(p), "there is nothing to make a difference from")
+	require.True(t, GoesWhole(p), "there is nothing to make a difference from")
 	p.Same.Source = codec.Base
-	require.False(t, goesWhole(p))
+	require.False(t, GoesWhole(p))
 }
