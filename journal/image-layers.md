@@ -88,3 +88,8 @@ A raw disk has no signature of its own, so there were three ways:
 
 Compressed clusters under 32 KiB were called damaged because the library reads a cluster with one `Read`, and `flate` returns `io.EOF` along with the last bytes of a stream
 that fits its window. The same call would have returned a short cluster without complaint. Both decompressors now fill the buffer or fail.
+
+The "once in 512 times" was wrong for files that people make: a text that is cut or padded to a round size went straight through, and replaced an image.
+Text is now known by both of its ends, since a test disk may begin with text but is padded with zeros. A short one is refused, and a long one is doubted, as is any file
+with a short signature. Doubting these, where the second way above refused them, costs a random disk nothing unless it replaces an image. The first try took erased flash,
+which is all `0xff`, for Latin-1. The same search found that a disk cut off after its first sector passed, because the partition table was read only from files of two sectors or more.

@@ -66,11 +66,11 @@ func ext4Size(head []byte) int64 {
 
 // partitionedSize returns the least size that a disk's partition table implies, or 0 if it has none.
 func partitionedSize(head []byte) int64 {
-	if len(head) < 2*sectorSize || !bootable(head) {
+	if !bootable(head) {
 		return 0
 	}
 	le := binary.LittleEndian
-	if gpt := head[sectorSize:]; string(gpt[:8]) == "EFI PART" {
+	if gpt := head[sectorSize:]; len(gpt) >= sectorSize && has(gpt, 0, "EFI PART") {
 		backupHeader := min(le.Uint64(gpt[32:]), math.MaxInt64/sectorSize-1)
 		return int64(backupHeader+1) * sectorSize
 	}
@@ -81,7 +81,9 @@ func partitionedSize(head []byte) int64 {
 		if status&0x7f != 0 {
 			return 0 // a file system's boot sector, with code here
 		}
-		if kind != 0 && kind != protective {
+		if kind == protective {
+			sectors = max(sectors, 2) // at least the header that it stands for
+		} else if kind != 0 {
 			sectors = max(sectors, int64(le.Uint32(entry[8:]))+int64(le.Uint32(entry[12:])))
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/gabriel-vasile/mimetype"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // A raw disk has no signature, so a file counts as one unless it shows itself to be something else.
@@ -95,7 +97,7 @@ var certain = map[string]string{
 
 // identify says what a file is, from its two ends, if it is not a raw disk.
 func identify(path string, head, tail []byte, size int64) error {
-	if what := cmp.Or(bySignature(head, tail), byType(head, size), byName(path)); what != "" {
+	if what := cmp.Or(bySignature(head, tail), byType(head, tail, size), byName(path)); what != "" {
 		return fmt.Errorf("%w, but %s", ErrNotRaw, what)
 	}
 	return nil
@@ -113,23 +115,53 @@ func bySignature(head, tail []byte) string {
 	return ""
 }
 
-// byType lets plain text pass if it is long or is whole sectors, as a disk that was made for a test may be.
-func byType(head []byte, size int64) string {
-	kind := mimetype.Detect(head)
-	for k := kind; k != nil; k = k.Parent() {
+// byType lets plain text pass if it is long or is padded to whole sectors, as a disk that was made for a test may be.
+func byType(head, tail []byte, size int64) string {
+	for k := mimetype.Detect(head); k != nil; k = k.Parent() {
 		if name, _, _ := strings.Cut(k.String(), ";"); certain[name] != "" {
 			return certain[name]
 		}
 	}
-	if strings.HasPrefix(kind.String(), "text/") && size < headSize && size%sectorSize != 0 {
+	if size < headSize && (allText(head, tail) || isText(mimetype.Detect(head)) && size%sectorSize != 0) {
 		return "a short text"
 	}
 	return ""
 }
 
+func isText(kind *mimetype.MIME) bool {
+	return kind != nil && (kind.Is("text/plain") || isText(kind.Parent()))
+}
+
+// allText reports whether a file begins and ends as text does. It allows the zeros of UTF-16, but not the zeros or ones of a blank disk.
+func allText(head, tail []byte) bool {
+	characters := slices.DeleteFunc(slices.Clone(tail), func(b byte) bool { return b == 0 || b == 0xff })
+	return 2*len(characters) >= len(tail) && isText(mimetype.Detect(head)) && isText(mimetype.Detect(characters))
+}
+
+// suspect says why a file that [identify] has let pass may not be a disk. A blank disk, or one of unknown content, is not suspect.
+func suspect(head, tail []byte, size int64) string {
+	const unknown = "it has no partition table or known file system"
+	switch kind := mimetype.Detect(head); {
+	case laidOut(head):
+		return ""
+	case size%sectorSize != 0:
+		return fmt.Sprintf("its %d bytes are not whole sectors, and %s", size, unknown)
+	case size < page.Size:
+		return fmt.Sprintf("its %d bytes are less than a block, and %s", size, unknown)
+	case allText(head, tail):
+		return "it begins and ends as text does, and " + unknown
+	case kind.Parent() != nil && !isText(kind): // by a signature that a disk may have by chance
+		return fmt.Sprintf("it begins as a file of type %s does, and %s", kind, unknown)
+	}
+	return ""
+}
+
 func byName(path string) string {
-	if slices.Contains([]string{".qcow2", ".qcow"}, strings.ToLower(filepath.Ext(path))) {
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".qcow2", ".qcow":
 		return "a file that is named as a qcow2 image and has no such header"
+	case ".crdownload", ".download", ".partial":
+		return "a file that is named as a download that has not finished"
 	}
 	return ""
 }

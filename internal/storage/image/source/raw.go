@@ -29,9 +29,7 @@ func (s *Source) checkRaw(head []byte) error {
 	if want := declaredSize(head); want > size {
 		return fmt.Errorf("the image is truncated: its partition table or file system describes %d bytes, and it has %d", want, size)
 	}
-	if size%sectorSize != 0 && !laidOut(head) {
-		s.doubt = fmt.Sprintf("its %d bytes are not whole sectors, and it has no partition table or known file system", size)
-	}
+	s.doubt = suspect(head, tail, size)
 	return nil
 }
 
