@@ -39,3 +39,21 @@ In a site of three there is no spare to tell the two cases apart, and it goes on
 
 The first run of the rush hour under the disk rule refused 34 of 60 morning moves. The machine's file system was 252 GiB on paper, with all but 44 GiB reserved for others,
 so 5% was more than half of what was free. A file system's size is now what is used plus what may be, as `df` counts its percentage.
+
+## Nodes that cannot run QEMU
+
+Placement knew only memory and disk. At a site where some nodes lacked QEMU, a move was refused by whichever keeper was chosen, a new desktop retried its boot for ever,
+and a create was refused if the node that took the call lacked QEMU, though it would not have been the host.
+
+Each node now tells the ledger which kinds of guest it cannot run. It lists what it cannot, and not what it can, so a ledger in which nobody has spoken places as the previous release does.
+
+| How a node finds out | For | Against |
+|---|---|---|
+| Start a QEMU when the daemon starts, and then now and then | Heirs are right from the first | Every node pays for it for ever, even in a cluster of stand-ins. The answer can still be out of date, so the next row is needed anyway |
+| Look for the program each second, and start a QEMU only after a real start has failed (chosen) | Costs nothing while all is well | The memory for a failover may be held at a node whose QEMU is broken and has never been tried |
+
+Neither was measured. A host that cannot boot a desktop uses the path that was built for a host that lacks the memory (D6). The obvious trigger is for the node's report to mark
+its desktops that have not started. That is unsafe: a process runs for a moment before the ledger records its start, and D6 waits out no lease. So the host asks for a new epoch
+itself, in which nothing can have run, and yields that one.
+
+Placement only prefers able nodes. If there is none it chooses any, because a stopped desktop may be stored where it cannot run, and the keeper then refuses a running one with QEMU's own words.

@@ -42,6 +42,8 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	default:
 		if err := s.create(ctx, id, q); errors.Is(err, ledger.ErrExists) {
 			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
+		} else if errors.Is(err, guest.ErrNoEmulator) {
+			return s.createElsewhere(ctx, q, err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -56,6 +58,22 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		d, err := s.booted(ctx, q.GetName())
 		return &apiv1.CreateDesktopResponse{Desktop: d}, err
 	})
+}
+
+// createElsewhere passes the request to a node that may be able to run its kind of guest, since this one cannot.
+// Each node that fails so tells the ledger first, and so is asked once.
+func (s *server) createElsewhere(ctx context.Context, q *apiv1.CreateDesktopRequest, why error) (*apiv1.CreateDesktopResponse, error) {
+	if err := s.Site.ReportUnable(ctx, guest.Unable(s.Guests)); err != nil {
+		return nil, err
+	}
+	var able []cluster.Node
+	if err := s.read(func(state *ledger.State) { able = state.Able(ledger.Spec{Guest: q.GetGuest()}) }); err != nil {
+		return nil, err
+	}
+	if len(able) == 0 || slices.Contains(able, s.self) { // then it is this desktop that does not start, or the ledger is too old to say
+		return nil, why
+	}
+	return atNode(ctx, s, able[0], peer.CreateDesktop, q)
 }
 
 // desktopID is the same for each repeat of a request, and differs between names even if their requests' IDs do not.

@@ -34,6 +34,7 @@ var codes = []struct {
 	{ledger.ErrLost, connect.CodeFailedPrecondition},
 	{ledger.ErrNotLost, connect.CodeFailedPrecondition},
 	{site.ErrNoCheckpoint, connect.CodeDataLoss},
+	{ledger.ErrCannotRun, connect.CodeFailedPrecondition},
 	{ledger.ErrDraining, connect.CodeFailedPrecondition},
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},
 	{ledger.ErrTooFew, connect.CodeFailedPrecondition},

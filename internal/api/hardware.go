@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -55,11 +56,12 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	if !ok {
 		return set, unavailable("%s cannot run guests of kind %q", s.self, d.Spec.Guest)
 	}
-	if err := driver.Check(guest.Config{ID: d.Spec.ID, Desktop: d.Name, MemoryBytes: set.MemoryBytes, DiskBytes: set.DiskBytes, Args: set.Args}); err != nil {
+	err := driver.Check(guest.Config{ID: d.Spec.ID, Desktop: d.Name, MemoryBytes: set.MemoryBytes, DiskBytes: set.DiskBytes, Args: set.Args})
+	if bootsElsewhere := errors.Is(err, guest.ErrNoEmulator) && driver.Unable() != nil; err != nil && !bootsElsewhere {
 		return set, invalid("desktop %s: %w", d.Name, err)
 	}
 	var most int64
-	err := s.read(func(state *ledger.State) {
+	err = s.read(func(state *ledger.State) {
 		for _, n := range state.Nodes {
 			most = max(most, n.Memory)
 		}

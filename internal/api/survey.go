@@ -99,7 +99,14 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
 		}
 		if d.Crowded && d.Heir == "" {
-			troubles.add("a failover waits for a node that has the memory", d.Name)
+			lacked := "the memory"
+			if !state.CanRun(d.Host.Node, d.Spec) {
+				lacked += " and an emulator that starts"
+			}
+			troubles.add("a failover waits for a node that has "+lacked, d.Name)
+		}
+		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
+			troubles.add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Nodes[d.Heir].Unable[d.Spec.Guest]), d.Name)
 		}
 		if state.Degraded(d) {
 			status.DegradedDesktops++

@@ -42,6 +42,9 @@ type Driver interface {
 	// Check says why no guest could be made from c, if none could. It may start a process to find out.
 	Check(c Config) error
 
+	// Unable says why no guest at all can be made on this node, if that is known. It costs little while nothing has failed.
+	Unable() error
+
 	// UsesDisk reports whether a guest made from c may read or write its disk.
 	UsesDisk(c Config) bool
 
@@ -51,6 +54,17 @@ type Driver interface {
 
 	// Adopt returns the guests that an earlier daemon left, exactly as it left them.
 	Adopt(ctx context.Context) ([]Guest, error)
+}
+
+// Unable says why, for each kind of guest that cannot be made on this node.
+func Unable(drivers map[string]Driver) map[string]string {
+	reasons := map[string]string{}
+	for kind, driver := range drivers {
+		if err := driver.Unable(); err != nil {
+			reasons[kind] = err.Error()
+		}
+	}
+	return reasons
 }
 
 // Control is the part of a guest that decides whether it runs. It runs only while it

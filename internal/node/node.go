@@ -183,6 +183,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
+	g.Go(func() error { return n.watchGuests(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })

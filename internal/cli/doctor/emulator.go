@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -23,8 +24,9 @@ func emulator(_ context.Context, node config.Node) []Finding {
 	driver := qemu.NewDriver(qemu.Options{
 		Dir: dir, DiskSocket: filepath.Join(dir, "none"), Program: node.QEMU, Accelerator: node.QEMUAccel, Log: slog.New(slog.DiscardHandler),
 	})
-	switch err := driver.Check(guest.Config{MemoryBytes: qemu.MinMemory}); {
-	case errors.Is(err, guest.ErrNoEmulator):
+	err = driver.Check(guest.Config{MemoryBytes: qemu.MinMemory})
+	switch _, missing := errors.AsType[*exec.Error](err); {
+	case errors.Is(err, guest.ErrNoEmulator) && !missing:
 		return []Finding{{check, Fail, err.Error(), "install QEMU 7.2 or later, and check qemu and qemu_accel in the node's settings"}}
 	case err != nil:
 		return []Finding{{check, Warn, "there is no " + node.QEMU + ", so this node runs no virtual machines", "apt-get install qemu-system-x86"}}

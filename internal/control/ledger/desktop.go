@@ -79,7 +79,7 @@ type Desktop struct {
 	// Heir is the replica at which memory is kept for a failover.
 	Heir cluster.Node `cbor:",omitempty"`
 
-	// Crowded means that a failover chose Host for its disk, and that it lacks the memory to boot Epoch.
+	// Crowded means that Host has the disk, but lacks the memory or the emulator to boot Epoch.
 	Crowded bool `cbor:",omitempty"`
 
 	// Unlistings counts the times that a replica has reported the loss of its copy.

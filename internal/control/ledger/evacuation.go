@@ -125,7 +125,7 @@ func (s *State) wayOut(d *Desktop, now time.Time) (move Move, obstacle string) {
 	case leaving && !s.Draining(d.Host.Node):
 		obstacle = "it " + ErrPinned.Error() + ": unpin it, or move it yourself"
 	default:
-		ways, obstacle = s.otherNodes(d), fmt.Sprintf("no other node is up, is not being drained, and has %s of memory free and the disk for it", size(d.memory()))
+		ways, obstacle = s.otherNodes(d), fmt.Sprintf("no other node is up, is not being drained, can run it, and has %s of memory free and the disk for it", size(d.memory()))
 	}
 	if len(ways) == 0 {
 		return Move{}, obstacle
@@ -171,7 +171,7 @@ func (s *State) otherSites(d *Desktop, now time.Time) (ways []Move) {
 func (s *State) otherNodes(d *Desktop) (ways []Move) {
 	up, held := s.upNodes(s.byMemory), NodesOf(d.Replicas)
 	for _, n := range slices.Concat([]cluster.Node{d.Heir}, among(up, held), up) {
-		room := s.Free(n) >= d.memory() && (slices.Contains(held, n) || s.storing(d.Spec, 0)(n))
+		room := s.CanBoot(n, d) && (slices.Contains(held, n) || s.storing(d.Spec, 0)(n))
 		if room && s.open(n) && !slices.ContainsFunc(ways, func(m Move) bool { return m.ToNode == n }) {
 			ways = append(ways, Move{To: s.Site, ToNode: n})
 		}

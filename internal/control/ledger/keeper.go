@@ -100,7 +100,7 @@ func (t *txn) replaceKeeper(d *Desktop) {
 	if d.Attempt != nil || !d.Revoked && t.Nodes[last].Health < Sick {
 		return
 	}
-	holders := t.holders(d)
+	holders := t.ableIfAny(t.holders(d), d.Spec)
 	if holders = append(slices.DeleteFunc(slices.Clone(holders), t.Draining), holders...); len(holders) == 0 {
 		return
 	}

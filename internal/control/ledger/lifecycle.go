@@ -43,6 +43,9 @@ func (c Create) apply(t *txn) error {
 	if err := t.place(trial, "", trial.memory(), t.storing(c.Spec, 0)); err != nil {
 		return err
 	}
+	if !t.CanRun(trial.Host.Node, c.Spec) {
+		return t.errCannotRun(trial.Host.Node, c.Spec)
+	}
 	if t.Version < revisionsSince {
 		c.Expected = 0
 	}
@@ -120,7 +123,7 @@ func (c SetPower) apply(t *txn) error {
 	})
 }
 
-// Reboot is a host's word that it has no process for Epoch.
+// Reboot is a host's word that it has no process for Epoch. If it cannot make another, it yields the next epoch to a node that can (D6).
 type Reboot struct {
 	Name  string
 	Epoch cluster.Epoch
@@ -133,6 +136,9 @@ func (c Reboot) apply(t *txn) error {
 			d.Outage = Stall{Ended: t.now, Cause: c.Cause, Rebooted: true}
 		}
 		d.renew(t.Index)
+		if !d.Stopped && !t.CanRun(d.Host.Node, d.Spec) {
+			d.Crowded = true
+		}
 		return nil
 	})
 }

@@ -39,6 +39,9 @@ type Node struct {
 	Ailment     Ailment `cbor:",omitzero"`
 	Health      Health
 	Heard       time.Time // when it was last heard from, if it is not up
+
+	// Unable says why it cannot run each kind of guest that it cannot. The map is replaced, never changed.
+	Unable map[string]string `cbor:",omitempty"`
 }
 
 // Member returns a node in its present incarnation.
@@ -66,7 +69,7 @@ func (s *State) errIfLost(site cluster.Site) error {
 // join admits a daemon. One in a new incarnation has none of its node's desktops (X3).
 func (t *txn) join(b batch) {
 	old := t.Nodes[t.by.Node]
-	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Health: Up}
+	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Unable: old.Unable, Health: Up}
 	since := t.now
 	if old.Health > Up {
 		since = old.Heard

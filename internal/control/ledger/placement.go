@@ -41,18 +41,24 @@ func among(nodes, allowed []cluster.Node) []cluster.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !slices.Contains(allowed, n) })
 }
 
+// without returns the nodes but one, in their own order.
+func without(nodes []cluster.Node, node cluster.Node) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n == node })
+}
+
 // room returns the first of the hosts that may run a desktop, with the first of the peers that may be its heir.
-func (s *State) room(hosts []cluster.Node, peers func(host cluster.Node) []cluster.Node, memory int64) (succession, error) {
+// It takes a node that cannot run the desktop's kind of guest only if none of the others can.
+func (s *State) room(hosts []cluster.Node, peers func(host cluster.Node) []cluster.Node, spec Spec, memory int64) (succession, error) {
 	err := s.errNoMemory
-	for _, host := range hosts {
+	for _, host := range s.ableIfAny(hosts, spec) {
 		if memory > 0 && s.Free(host) < memory {
 			continue
 		}
 		if err = s.errNoHeir; !s.fits(host, memory) {
 			continue
 		}
-		for _, heir := range peers(host) {
-			if at := (succession{host, heir}); heir != host && s.inherits(at, memory) {
+		for _, heir := range s.ableIfAny(without(peers(host), host), spec) {
+			if at := (succession{host, heir}); s.inherits(at, memory) {
 				return at, nil
 			}
 		}
@@ -69,7 +75,7 @@ func (t *txn) seat(d *Desktop, host cluster.Node, replicas []cluster.Member) err
 	if d.Presence == Resident && t.hosts(d.Host.Node) != nil && host != d.Host.Node && t.Free(host) >= d.memory() {
 		return nil
 	}
-	at, err := t.room([]cluster.Node{host}, func(host cluster.Node) []cluster.Node { return among(t.heirsOf(d, host), NodesOf(replicas)) }, d.memory())
+	at, err := t.room([]cluster.Node{host}, func(host cluster.Node) []cluster.Node { return among(t.heirsOf(d, host), NodesOf(replicas)) }, d.Spec, d.memory())
 	d.Heir = at.heir
 	return err
 }
@@ -107,7 +113,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 	at, err := t.room(hosts, func(host cluster.Node) []cluster.Node {
 		heirs := among(t.heirsOf(d, host), usable)
 		return slices.Concat(t.wellFirst(among(heirs, holders)), t.wellFirst(append(among(heirs, held), heirs...)))
-	}, memory)
+	}, d.Spec, memory)
 	if err != nil {
 		return err
 	}
@@ -124,11 +130,13 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 // bequeath chooses another heir if the record's own no longer will do. Where no peer has room, it is the one that lacks the least.
 func (t *txn) bequeath(d *Desktop) {
 	host, replicas, memory := d.Host.Node, d.Replicas, d.memory()
-	worst, suits := Down, func(n cluster.Node) bool { return n != host && t.inherits(succession{host, n}, memory) }
+	worst, suits := Down, func(n cluster.Node) bool {
+		return n != host && t.CanRun(n, d.Spec) && t.inherits(succession{host, n}, memory)
+	}
 	if d.Attempt.Inbound() {
 		host, replicas = d.Attempt.To, d.Attempt.Replicas
 	} else if d.homeless() {
-		worst, suits = Up, func(n cluster.Node) bool { return t.Free(n) >= memory }
+		worst, suits = Up, func(n cluster.Node) bool { return t.CanBoot(n, d) }
 	}
 	switch {
 	case len(replicas) == 0:
@@ -137,20 +145,20 @@ func (t *txn) bequeath(d *Desktop) {
 	case indexOf(replicas, d.Heir) >= 0 && t.Nodes[d.Heir].Health <= worst && suits(d.Heir) && !t.Draining(d.Heir) && !t.Ailing(d.Heir):
 		return
 	}
-	d.Heir = ""
-	for _, n := range among(t.heirs(host), NodesOf(replicas)) {
-		if suits(n) {
-			d.Heir = n
-			return
-		}
-		if d.Heir == "" && n != host && !d.homeless() {
-			d.Heir = n
-		}
+	nodes := among(t.heirs(host), NodesOf(replicas))
+	peers := t.ableIfAny(without(nodes, host), d.Spec)
+	switch i := slices.IndexFunc(nodes, suits); {
+	case i >= 0:
+		d.Heir = nodes[i]
+	case len(peers) == 0 || d.homeless():
+		d.Heir = ""
+	case t.CanRun(peers[0], d.Spec) || !slices.Contains(peers, d.Heir): // otherwise it only holds the memory, and may as well go on
+		d.Heir = peers[0]
 	}
 }
 
 // recruit chooses the node, if any, that should become a replica next: the target of a move inside the site, a
-// node with memory for a desktop that no replica has any for, or a spare for a replica that is missing, gone, shunned, failing or being removed.
+// node that can boot a desktop that no replica can, or a spare for a replica that is missing, gone, shunned, failing or being removed.
 func (t *txn) recruit(d *Desktop) {
 	joining := d.Joining
 	d.Joining, d.Leaving = "", ""
@@ -175,7 +183,7 @@ func (t *txn) recruit(d *Desktop) {
 		candidates = append(candidates, m.ToNode)
 	}
 	if d.Crowded && d.Heir == "" {
-		candidates = append(candidates, slices.DeleteFunc(spares(), func(n cluster.Node) bool { return t.Free(n) < d.memory() })...)
+		candidates = append(candidates, slices.DeleteFunc(spares(), func(n cluster.Node) bool { return !t.CanBoot(n, d) })...)
 	}
 	if len(d.Replicas) < Replication || health(worst) >= Sick || t.Failing(worst) {
 		candidates = append(candidates, spares()...)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -52,16 +53,24 @@ func (d *Desktop) ErrIfStoppedByOperator() error {
 	return nil
 }
 
-// power starts or stops a desktop, in a new epoch on the same host, unless it is so already.
+// power starts or stops a desktop, in a new epoch on the same host, unless it is so already. A host that cannot run it yields it (D6).
 func (t *txn) power(d *Desktop, on bool) error {
 	if d.Stopped != on {
 		return nil
 	}
 	d.Stopped, d.Crowded, d.Outage = !on, false, Stall{}
 	d.renew(t.Index)
-	if on && !d.Recovering() {
+	switch {
+	case !on || d.Recovering():
+		return nil
+	case t.CanRun(d.Host.Node, d.Spec):
 		return t.seat(d, d.Host.Node, d.Replicas)
+	case len(t.Able(d.Spec)) == 0:
+		return t.errCannotRun(d.Host.Node, d.Spec)
+	case !slices.ContainsFunc(t.Able(d.Spec), func(n cluster.Node) bool { return t.CanBoot(n, d) }):
+		return t.errNoMemory(d.memory())
 	}
+	d.Crowded = true
 	return nil
 }
 

@@ -151,7 +151,7 @@ type Yield struct {
 
 func (c Yield) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
-		if !d.Crowded || t.Free(c.To) < d.memory() {
+		if !d.Crowded || !t.CanBoot(c.To, d) {
 			return ErrStale
 		}
 		if indexOf(d.Replicas, c.To) < 0 {
@@ -185,7 +185,7 @@ func (c Assign) apply(t *txn) error {
 			d.Floor = store.Position{}
 		}
 		d.Host, d.Replicas[i], d.Term.Index, d.Salvage = c.Host, c.Host, t.Index, false
-		d.Shunned, d.Crowded = nil, !d.Stopped && t.Free(c.Host.Node) < d.memory()
+		d.Shunned, d.Crowded = nil, !d.Stopped && !t.CanBoot(c.Host.Node, d)
 		d.skipIfThere(t.now)
 		return nil
 	})

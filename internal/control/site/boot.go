@@ -61,6 +61,8 @@ func (d *desktop) syncBoot() {
 	case needsProcess && mayHaveRun:
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
 	case rec.Started || d.creating:
+	case needsProcess && d.blank == nil && !d.ledger.CanRun(d.cfg.Self.Node, rec.Spec):
+		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && d.blank == nil:
 		d.create()
 	case !writable:
@@ -98,7 +100,7 @@ func (d *desktop) create() {
 	})
 }
 
-// yield gives a desktop for which this node had no memory to a replica that has both that and the whole disk (D6).
+// yield gives a desktop that this node cannot boot to a replica that can, and has the whole disk (D6).
 func (d *desktop) yield() {
 	rec := d.record
 	nodes := ledger.NodesOf(slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(rec.Replicas, m) }))
@@ -110,7 +112,7 @@ func (d *desktop) yield() {
 			return d.ledger.Nodes[n].Health != ledger.Up || slices.Contains(rec.Copies(), n)
 		})...)
 	}
-	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.ledger.Free(n) >= rec.Spec.MemoryBytes }); i >= 0 {
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.ledger.CanBoot(n, rec) }); i >= 0 {
 		d.propose(ledger.Yield{Name: d.name, Epoch: rec.Epoch, To: nodes[i]})
 	}
 }

@@ -76,10 +76,22 @@ func (d *Driver) validate(c guest.Config) error {
 	if err := process.Check(c, d.options.Tracker); err != nil {
 		return err
 	}
+	return d.installed()
+}
+
+func (d *Driver) installed() error {
 	if _, err := exec.LookPath(d.options.Program); err != nil {
-		return fmt.Errorf("this node has no QEMU: install it, or name it with qemu in the node's settings: %w", err)
+		return fmt.Errorf("%w: this node has no QEMU: install it, or name it with qemu in the node's settings: %w", guest.ErrNoEmulator, err)
 	}
 	return nil
+}
+
+// Unable implements guest.Driver. It tries QEMU only once a start has failed, and then until one succeeds.
+func (d *Driver) Unable() error {
+	if err := d.installed(); err != nil || !d.trials.failed.Load() {
+		return err
+	}
+	return d.try(guest.Config{})
 }
 
 // UsesDisk implements guest.Driver.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -18,8 +19,9 @@ const (
 
 // trials remembers whether QEMU has lately started, for each number of processors.
 type trials struct {
-	turn   sync.Mutex // held through a trial, so that a crowd of checks starts one
-	latest sync.Map   // of outcome
+	turn   sync.Mutex  // held through a trial, so that a crowd of checks starts one
+	latest sync.Map    // of outcome
+	failed atomic.Bool // the latest start did
 }
 
 type outcome struct {
@@ -29,8 +31,11 @@ type outcome struct {
 
 func (t *trials) note(c guest.Config, err error) {
 	if err == nil {
+		t.failed.Store(false)
 		t.latest.Store(CPUs(c.Args), outcome{nil, time.Now().Add(trustSuccess)})
 	} else if errors.Is(err, guest.ErrNoEmulator) {
+		t.failed.Store(true)
+		t.latest.Clear() // earlier successes no longer stand
 		t.latest.Store(CPUs(c.Args), outcome{err, time.Now().Add(trustFailure)})
 	}
 }

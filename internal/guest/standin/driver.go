@@ -58,6 +58,9 @@ func (d *Driver) Check(c guest.Config) error {
 	return err
 }
 
+// Unable implements guest.Driver. Every node can run a stand-in.
+func (*Driver) Unable() error { return nil }
+
 // UsesDisk implements guest.Driver.
 func (*Driver) UsesDisk(c guest.Config) bool {
 	setup, _ := setupFrom(c, workload.Default().DiskBytes()) // a bad profile does not turn the disk off

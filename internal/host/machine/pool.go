@@ -56,6 +56,9 @@ func (p *Pool) Check(name string, spec ledger.Spec) error {
 	return driver.Check(configOf(name, spec))
 }
 
+// Unable says why, for each kind of guest that this node cannot run.
+func (p *Pool) Unable() map[string]string { return guest.Unable(p.drivers) }
+
 func (p *Pool) driver(spec ledger.Spec) (guest.Driver, error) {
 	if driver, ok := p.drivers[spec.Guest]; ok {
 		return driver, nil

@@ -77,7 +77,7 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if err != nil || keeper != in.Self {
 		return protocol.Redirect{Node: keeper}, err
 	}
-	if err := in.runnable(); err != nil {
+	if err := in.runnable(ctx); err != nil {
 		return nil, err
 	}
 	if err := in.open(ctx); err != nil {
@@ -132,7 +132,8 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		var live bool
 		in.Site.Do(func() {
 			state := in.Site.Agent.State()
-			live = state.Live(record.Host) && !state.Ailing(record.Host.Node) && state.Receives(record.Host.Node) == nil && !state.Orphaned(record)
+			keeper := record.Host.Node
+			live = state.Live(record.Host) && !state.Ailing(keeper) && state.CanRun(keeper, h.Spec) && state.Receives(keeper) == nil && !state.Orphaned(record)
 		})
 		if known && live && !record.Revoked && record.Worth == h.Worth && time.Since(record.Valued) < revalueAfter {
 			return record, nil
@@ -232,7 +233,7 @@ func (in *intake) follow(ctx context.Context) error {
 		case st := <-in.express:
 			err = in.takeExpress(ctx, st)
 		case <-in.loader.Ready():
-			err = in.finishLoad()
+			err = in.finishLoad(ctx)
 		case r := <-stream:
 			switch frame := r.frame.(type) {
 			case protocol.Bye:

@@ -1,7 +1,9 @@
 package receive
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -10,17 +12,26 @@ import (
 )
 
 // runnable refuses a desktop whose process would not start here, or that this node is too slow to take.
-func (in *intake) runnable() error {
+func (in *intake) runnable(ctx context.Context) error {
 	if err := in.wellEnough(math.MaxInt64); err != nil || in.hello.Stopped {
 		return err
 	}
 	if err := in.Machines.Check(in.name, in.hello.Spec); err != nil {
-		return in.cannotRun(err)
+		return in.cannotRun(ctx, err)
 	}
 	return nil
 }
 
-func (in *intake) cannotRun(why error) error {
+// cannotRun refuses the desktop, unless the site has another node for it. The sender then asks again, and is sent there.
+func (in *intake) cannotRun(ctx context.Context, why error) error {
+	if err := in.Site.ReportUnable(ctx, in.Machines.Unable()); err != nil {
+		return err
+	}
+	var better bool
+	in.Site.Do(func() { better = in.betterKeeper(in.Site.Agent.State()) })
+	if better {
+		return fmt.Errorf("it cannot run the desktop, and another node may: %w", why)
+	}
 	return protocol.Refuse("%s cannot run the desktop: %v", in.Self, why)
 }
 
@@ -37,9 +48,9 @@ func (in *intake) load() {
 }
 
 // finishLoad runs between steps, so the standby is still.
-func (in *intake) finishLoad() error {
+func (in *intake) finishLoad(ctx context.Context) error {
 	if err := in.loader.Finish(in.standby); errors.Is(err, guest.ErrNoEmulator) {
-		return in.cannotRun(err)
+		return in.cannotRun(ctx, err)
 	} else if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 	case err != nil || keeper != in.Self:
 		return protocol.Redirect{Node: keeper}, err
 	}
-	if err := in.runnable(); err != nil {
+	if err := in.runnable(ctx); err != nil {
 		return nil, err
 	}
 	answer.Lacks = slices.DeleteFunc(answer.Lacks, in.Depot.Has)

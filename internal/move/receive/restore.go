@@ -33,7 +33,7 @@ func (in *intake) reload(ctx context.Context) error {
 	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.standby)
 	select {
 	case <-in.loader.Ready():
-		return in.finishLoad()
+		return in.finishLoad(ctx)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// GuestsSince is the version from which nodes say which kinds of guest they cannot run. Until one has, it counts as able to run all.
+const GuestsSince = 2
+
+// ErrCannotRun refuses a desktop that no node of the site could boot.
+var ErrCannotRun = errors.New("has no node that can run the desktop")
+
+// SetUnable is a node's word on which kinds of guest it cannot run, and why.
+type SetUnable struct{ Guests map[string]string }
+
+func (SetUnable) needs() int { return GuestsSince }
+
+func (c SetUnable) apply(t *txn) error {
+	n := t.Nodes[t.by.Node]
+	n.Unable = c.Guests
+	t.Nodes[t.by.Node] = n
+	t.touch(t.by.Node, func(*Desktop) {}) // for their heirs, and for those that wait for a node
+	return nil
+}
+
+// CanRun reports whether a node can run a desktop's kind of guest.
+func (s *State) CanRun(node cluster.Node, spec Spec) bool {
+	_, unable := s.Nodes[node].Unable[spec.Guest]
+	return !unable
+}
+
+// CanBoot reports whether a node could boot the desktop now, with the memory that it keeps for failovers if need be.
+func (s *State) CanBoot(node cluster.Node, d *Desktop) bool {
+	return s.Free(node) >= d.memory() && (d.memory() == 0 || s.CanRun(node, d.Spec))
+}
+
+// Able returns the nodes that are up and can run a desktop's kind of guest.
+func (s *State) Able(spec Spec) []cluster.Node { return s.able(s.upNodes(s.byMemory), spec) }
+
+func (s *State) able(nodes []cluster.Node, spec Spec) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !s.CanRun(n, spec) })
+}
+
+// ableIfAny is able, but returns all the nodes if none is. A site can still store a desktop that it cannot run.
+func (s *State) ableIfAny(nodes []cluster.Node, spec Spec) []cluster.Node {
+	if able := s.able(nodes, spec); len(able) > 0 {
+		return able
+	}
+	return nodes
+}
+
+func (s *State) errCannotRun(node cluster.Node, spec Spec) error {
+	return fmt.Errorf("site %s %w: at %s, %s", s.Site, ErrCannotRun, node, s.Nodes[node].Unable[spec.Guest])
+}
