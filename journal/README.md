@@ -32,6 +32,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [link-scheduler](link-scheduler.md) | Ordering transfers, pacing them, and finding the link's real rate |
 | [crowded-day](crowded-day.md) | Whose bytes go first when the link is too small |
+| [policy-rules](policy-rules.md) | Every rule and threshold of copying ahead, the schedule, the pause and following a user |
 | [users-on-the-uplink](users-on-the-uplink.md) | Sharing the link between moves and users' screens |
 | [day-simulator](day-simulator.md) | The simulator by which the policy was chosen, and where it misled |
 | [forecast](forecast.md) | Forecasting tomorrow's rush |
@@ -71,6 +72,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [host-names](host-names.md) | Surviving the loss of DNS |
 | [crowd](crowd.md) | 1,500 requests in one instant |
 | [pacing](pacing.md) | Slowing background work when desktops wait |
+| [overload-rules](overload-rules.md) | Every limit that an overloaded node sets |
 | [busy-cores](busy-cores.md) | When CPU runs out before the link does |
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
 
