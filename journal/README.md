@@ -23,6 +23,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [dirty-tracking](dirty-tracking.md) | Finding the pages that a desktop has written |
 | [standbys](standbys.md) | How standbys are stored, and what they cost |
 | [second-copy](second-copy.md) | Keeping a standby through the loss of a node |
+| [standby-quota](standby-quota.md) | How much disk standbys may take, and which go first |
 | [ready](ready.md) | What `desktop ready` may believe about a standby |
 | [true-size](true-size.md) | What grows with a desktop of 8 GiB |
 

@@ -108,3 +108,14 @@ func TestOnFullDisksTheLeastWorthGoesAndARequestedMoveDisplacesTheRest(t *testin
 	require.Contains(t, gone, "bob")
 	require.Equal(t, names[:len(gone)], gone)
 }
+
+func TestOneNodeWhoseDiskIsFilledByOthersCostsItsSiteNoStandby(t *testing.T) {
+	w := onSmallDisks(t, 3)
+	m := w.visited("alice")
+	free := w.hit(w.FillDisk, cluster.Node(m.standby(south).GetKeeper()))
+	time.Sleep(2 * evictionsEnd)
+	free()
+	w.whole()
+	require.Less(t, move(m.desktop, south).GetBytesSent(), little)
+	m.compare()
+}

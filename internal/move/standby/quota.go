@@ -52,13 +52,14 @@ func (s *Shelf) keepToQuota(ctx context.Context) {
 		}
 		checked = time.Now()
 		maps.DeleteFunc(recent, func(_ string, e eviction) bool { return time.Since(e.at) > evictionSettles })
-		now := s.inventoryAfter(recent).excess()
+		inv := s.inventoryAfter(recent)
+		now := inv.excess()
 		excess := slices.DeleteFunc(slices.Clone(now), func(h holding) bool { return !includes(before, h) })
 		before = now
 		found := s.findable(ctx, excess)
 		for i, h := range excess {
 			if found[i] {
-				s.evict(ctx, h)
+				s.evict(ctx, h, inv.disk < 0)
 			}
 			recent[h.record.Name] = eviction{h.dirs, time.Now()}
 		}
@@ -102,9 +103,18 @@ func (s *Shelf) findable(ctx context.Context, holdings []holding) []bool {
 
 // evict passes this node's part of a standby to a node that has room, or that can make room by evicting a lesser one.
 // Failing that, it has the site give up the standby. The ledger refuses either if the record has changed meanwhile.
-func (s *Shelf) evict(ctx context.Context, h holding) {
+//
+// A disk that is overfull would be too full even with no standby. That is a fault of this node, which costs the site no standby while its other holders have room.
+func (s *Shelf) evict(ctx context.Context, h holding, overfull bool) {
 	d, log := h.record, s.cfg.Log.With("desktop", h.record.Name, "worth", h.worth, "bytes", h.bytes)
-	if to := taker(s.rooms(ctx, h.worth, d.Copies()), h.bytes); to != "" {
+	rooms, roomyHolders := s.rooms(ctx, h.worth), 0
+	for _, node := range d.Copies() {
+		if rooms[node].Bytes > 0 {
+			roomyHolders++
+		}
+		delete(rooms, node)
+	}
+	if to := taker(rooms, h.bytes); to != "" {
 		err := s.cfg.Site.Apply(ctx, ledger.Shift{Name: d.Name, Term: d.Term, To: to})
 		if err == nil {
 			log.Info("passed a standby to another node, for lack of disk", "to", to)
@@ -112,6 +122,9 @@ func (s *Shelf) evict(ctx context.Context, h holding) {
 		if !errors.Is(err, ledger.ErrFull) {
 			return
 		}
+	}
+	if overfull && roomyHolders >= ledger.Replication-1 {
+		return
 	}
 	if s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) == nil {
 		log.Info("gave up a standby, for lack of disk")
@@ -140,14 +153,14 @@ func (s *Shelf) ownRoom(worth float64) room {
 	return room{Bytes: inv.room(0), Displacing: inv.room(worth)}
 }
 
-// rooms asks the site's other nodes that take new copies, but for the given ones. One that does not answer has no room.
-func (s *Shelf) rooms(ctx context.Context, worth float64, except []cluster.Node) map[cluster.Node]room {
+// rooms asks the site's other nodes that take new copies. One that does not answer has no room.
+func (s *Shelf) rooms(ctx context.Context, worth float64) map[cluster.Node]room {
 	ctx, cancel := context.WithTimeout(ctx, roomsWithin)
 	defer cancel()
 	var nodes []cluster.Node
 	s.cfg.Site.Read(func(state *ledger.State) {
 		for name, n := range state.Nodes {
-			if name != s.cfg.Self && !slices.Contains(except, name) && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
+			if name != s.cfg.Self && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
 				nodes = append(nodes, name)
 			}
 		}
@@ -176,7 +189,7 @@ func (s *Shelf) Admits(ctx context.Context, worth float64, bytes int64) bool {
 
 // CanMakeRoom reports whether each replica of a new standby would find a node, once all that are worth clearly less had been given up.
 func (s *Shelf) CanMakeRoom(ctx context.Context, worth float64, bytes int64) bool {
-	rooms := s.rooms(ctx, worth, nil)
+	rooms := s.rooms(ctx, worth)
 	rooms[s.cfg.Self] = s.ownRoom(worth)
 	needed := min(len(rooms), ledger.Replication)
 	maps.DeleteFunc(rooms, func(_ cluster.Node, r room) bool { return r.Displacing < bytes })
