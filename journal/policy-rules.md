@@ -56,7 +56,9 @@ The first in line gets all that it can use, and the next gets what remains. The 
 6. Other late moves. The larger one is, the longer it waits.
 7. Everything else: pages that will probably change again, unlikely sites, [checkpoints](../docs/lost-site.md) and [rollouts of images](../docs/images.md#rollouts).
 
-#A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 80% of the link, and treats the others as late.
+## Deadlines
+
+A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 80% of the link, and treats the others as late.
 Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as a quarter of its size.
 
 A move that will be late anyway normally waits behind copying ahead, because that copying keeps other users on time. It goes before copying ahead in three cases:
