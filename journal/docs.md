@@ -41,3 +41,21 @@ So they were written out, and the README's table now groups the pages so that an
 **The ownership rules** keep their labels and most of their wording, because the code's comments and the formal model cite them, and a looser sentence could change a rule. They gained a summary and a table of terms.
 
 **The product's own words** stay, such as ledger, standby and rush. They are in commands, metrics and messages, so the manual cannot rename them.
+
+## A second reader
+
+The manual had reached 48,000 words, so another model that had seen none of the code read it cold. The glossary worked: no term stopped it that is listed there. Length and audience were now the trouble.
+
+| What it met | What was done |
+|---|---|
+| Paragraphs of thresholds that no operator can change, such as "that guess goes on counting as one day's evidence" and "a much dearer one gets its turn" | The pages on moves, following and overload say what happens and what to do. The rules are in [policy-rules](policy-rules.md) and [overload-rules](overload-rules.md). |
+| How to run tests, at the end of six pages | One page for developers, docs/testing.md. |
+| Late orders, explained on two pages that pointed at each other | One table, beside the exit codes, which is where one looks after a timeout. |
+| The guarantees used READY, RELEASE, "revoked" and labels such as X4, and said that these need not be understood. "Revoked" also meant a token on the same page. | Plain words, and no labels. |
+| "Forecast" meant a dry run, the freeze's estimate and tomorrow's rush | The first is called a dry run. |
+| "Sick nodes" was still about nodes that are not `sick` | It has another title. |
+| The examples for users and for sheets made stand-ins from a Debian image, which boot no Debian and write over its disk | They make virtual machines. |
+| "Calls that other nodes pass on to it" refuse a node; a checkpoint costs "at most 256 bytes a second" of something; a pinned desktop "moves, since it stays" | Each is written out. |
+| The page on scale put an operator's steps for adding a site below a table of callbacks a second | The steps come first. |
+
+It did not become a short manual. About a tenth went, and most of what is left is a limit, a format or a command's behaviour. A quarter of it is for developers, and the README lists those pages apart.

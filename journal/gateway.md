@@ -88,3 +88,15 @@ So the client leaves after a second of hearing nothing else. When the desktop is
 Setting memory aside for services at boot would have changed every scenario's content and hot set. So it is borrowed at the first packet, and
 touches that fall there are folded onto other pages. The disk's loan is an ordinary extent of the overlay, noted in the superblock, so the
 checker's model, the audit and the read-back needed no change. The stand-in's audit at first skipped lent memory, since it must be told before each write. It now covers that too.
+
+## The layers, as built
+
+The packages are under `internal`, and each describes its packet format beside its code. The first two have no clock or socket of their own.
+
+| Package | Job |
+|---|---|
+| `net/users/stream` | Delivers records once and in order. While under 4 KiB are unacknowledged, all in short records, each packet is sent again after 15 ms. For half a second after a move or a timeout, that holds for long records too. Bulk data is paced by a model of the path's rate and round trip, and light loss does not slow it. |
+| `net/users/session` | Carries many connections on one stream, each with its own flow control. It also deals with epochs, reboots and dead clients. |
+| `net/users/access` | Makes a channel, by a Noise NK handshake with the key that `ListGateways` gives, and then the token. |
+| `host/gateway` | Relays packets, both as a gateway and as a host. It holds what crosses the WAN to [the uplink's schedule](../docs/moves.md#users-traffic), and tells each end its rate. |
+| `api/gateway/client` | Adds sockets, timers and `net.Conn`. |

@@ -93,3 +93,34 @@ while the space bar was down, so the next space was swallowed. A second check pa
 ## Not tried
 
 KVM. A desktop that draws busily on its VGA screen: the office guest draws in Xvfb, which is RAM. A network card, which would need its own fence and an address that moves. Booting a kernel from a node's own files, which I rejected: nodes could then differ in what a desktop runs.
+
+## The steps of a move, as built
+
+```mermaid
+flowchart LR
+  D[daemon] -- "control page, NBD, users' packets" --- S[supervisor]
+  S -- "QMP, NBD, serial, VNC, signals" --- Q[QEMU]
+  Q -.-> R[(RAM)]
+  S -.-> E[("last 32 MiB")]
+```
+
+Each QEMU is run by a supervisor process, `driftdesk qemu`. The supervisor outlives the daemon, and QEMU dies with the supervisor. The guest's RAM and a further 32 MiB are one shared file, and a move copies that file as the desktop's memory.
+Those 32 MiB hold the devices' state with the video memory, the console's recent bytes, users' sessions, and the packets that wait for them.
+
+1. **Tracking.** The kernel notes QEMU's writes to RAM, as it does a stand-in's. To set that up the supervisor traces its child for one system call, which needs an x86-64 node that allows
+   `ptrace` of a child. Elsewhere `tracker = "auto"` compares memory with a copy, which doubles the RAM in use and is too slow for a large guest on few cores.
+2. **Saving devices ahead.** When a move begins, and twice a second while its pause is near, the guest stops for as long as it takes to save its devices. So their state goes in the
+   rounds, and the last delta has only what changed since. These stops are not part of the freeze that a move reports. Copying ahead makes none.
+   The forecast of the freeze cannot see what is drawn after the last such stop, so a screen full of video may cost several abandoned pauses, and then a refusal.
+3. **The pause.** QEMU stops and saves its devices again, with `x-ignore-shared`. Disk requests that are not answered within 60 ms are saved with them, and made again after the resume.
+   The devices' state has 1 MiB besides video memory, and is compressed if it needs more. If it cannot be saved, the attempt is abandoned and the guest runs on.
+4. **The restore.** The destination checks the hashes, loads the devices into a waiting QEMU, and only then tells the source that it is ready. If they do not load, the move is refused
+   with QEMU's reason and the desktop runs on at the source. QEMU loads only once, so after an attempt that fails later, the destination loads its standby afresh.
+
+What a stale QEMU can do under each fault:
+
+| Fault | What QEMU can still do |
+|---|---|
+| The daemon dies or hangs | Nothing. QEMU stops with the lease, and goes on if a daemon renews it. The guest sees its clock jump. |
+| A whole node is paused past its lease, and wakes | QEMU may wake before the supervisor, and run until that is scheduled. It changes only its own memory, which is thrown away if the desktop has booted elsewhere. |
+| The supervisor alone hangs | QEMU computes on past the lease, with no disk, console, screen or network, until the supervisor wakes or the daemon kills it. |

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lastRelease holds the source of the release from which an upgrade must work. See docs/upkeep.md for how it is made.
+// lastRelease holds the source of the release from which an upgrade must work. See docs/testing.md for how it is made.
 const lastRelease = "testdata/release/5ede9da.tar.gz"
 
 var upgradeFrom = flag.String("upgrade-from", "", "the `binary` of the last release, which is otherwise built from "+lastRelease)
