@@ -42,8 +42,13 @@ func (m *migration) survey(ctx context.Context) (err error) {
 	cold.sends = func(w policy.Warmth) bool { return !w.Hot(time.Now()) }
 	for v := range protocol.Volumes {
 		cold.todo[v] = s.source.Select(v, all.todo[v], cold.sends)
+		if hot := len(all.todo[v]) - len(cold.todo[v]); policy.LongRound(int64(hot)*page.Size, t.capacity()) { // they may well cost more than the others
+			if cold.perPage[v], err = s.mirror.Price(ctx, v, cold.todo[v]); err != nil {
+				return err
+			}
+		}
 	}
-	if cold.later = all.bytes() - cold.bytes(); policy.LongRound(cold.bytes(), t.capacity()) {
+	if cold.later = max(all.bytes()-cold.bytes(), 0); policy.LongRound(cold.bytes(), t.capacity()) {
 		t.plan = cold
 	}
 	return nil
