@@ -8,8 +8,8 @@ const (
 	OnTime = 15 * Minute
 
 	// A move that will be late goes before copying ahead if the link carries it in smallMove, as it does a regular commuter's,
-	// or if its user's screen takes as much in screenRepaidIn, which is about the rest of a rush.
-	smallMove, screenRepaidIn = Minute / 6, Hour
+	// or if its user's screen takes as much in the rest of a rush.
+	smallMove, restOfRush = Minute / 6, Hour
 
 	// So does one that has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
 	overdueAfter, starvedAfter = 2 * Hour, 4 * Hour

@@ -58,6 +58,9 @@ type Need struct {
 	Blocks bool `cbor:",omitempty"`
 }
 
+// worthUnit is the bytes for which a Need gives its Worth, in trips that they should make on time.
+const worthUnit = 1 << 20
+
 // A FlowID names a flow.
 type FlowID struct {
 	Node   cluster.Node

@@ -18,6 +18,9 @@ type lanes struct {
 	able  int64                         // transfers, of any size, that could use a share
 	ready [classes]int64                // the short ones among them
 	held  [classes]counts[cluster.Site] // and the short ones that their other end has offered nothing
+
+	sessions counts[cluster.Node] // that the able ones would take
+	atOnce   int64                // the able ones that their nodes have a session for
 }
 
 // count goes only as far down a list as makes a difference.
@@ -27,6 +30,9 @@ func (l *lanes) count(flows []*entry, total int64) {
 		if able {
 			l.able++
 		}
+		if able && takeSession(&l.sessions, e) {
+			l.atOnce++
+		}
 		switch {
 		case !e.short(total):
 		case able:
@@ -34,7 +40,7 @@ func (l *lanes) count(flows []*entry, total int64) {
 		case e.Limit == 0:
 			l.held[e.Class].add(e.Peer)
 		}
-		if l.ready[e.Class] >= 2*mostLanes {
+		if l.ready[e.Class] >= 2*mostLanes && l.atOnce >= mostLanes {
 			return
 		}
 	}
@@ -42,10 +48,12 @@ func (l *lanes) count(flows []*entry, total int64) {
 
 // of returns half of the queue that a flow is in. That includes the flows that wait on its own route, since both ends may be holding them for it.
 // There are a few lanes as soon as any other transfer could use the rest of the link, and on a crowded link one for each.
+// There are never more than can send at once, which on busy nodes is few.
 func (l *lanes) of(e *entry, crowded bool) int64 {
-	lanes := (l.ready[e.Class] + l.held[e.Class].of(e.Peer)) / 2
+	held := l.held[e.Class].of(e.Peer)
+	lanes := (l.ready[e.Class] + held) / 2
 	if crowded {
 		lanes = max(lanes, l.able)
 	}
-	return min(max(lanes, min(l.able, leastLanes), 1), mostLanes)
+	return max(min(max(lanes, min(l.able, leastLanes)), l.atOnce+held, mostLanes), 1)
 }

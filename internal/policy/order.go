@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -48,11 +49,39 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 			e.waited, moves = e.Waited+now.Sub(e.heard), append(moves, e)
 		}
 	}
-	rankMoves(moves, uplink, int64(float64(room)*plannedShare))
+	rate := int64(float64(room) * plannedShare)
+	rankMoves(s.affordable(moves, uplink, rate), uplink, rate)
+	if len(moves) > 0 {
+		if oldest := slices.MinFunc(moves, compareDue); oldest.rank.standing != timely && oldest.waited > uplink.Scale.Clock(starvedAfter) {
+			oldest.rank.standing = starved
+		}
+	}
 	slices.SortFunc(s.waiting, compareRanks)
 	s.scratch = moves
 	first, _ := slices.BinarySearchFunc(s.waiting, late, func(e *entry, at standing) int { return cmp.Compare(e.rank.standing, at) })
 	return first
+}
+
+func compareDue(a, b *entry) int {
+	return cmp.Or(cmp.Compare(b.waited, a.waited), cmp.Compare(a.Flow.Number, b.Flow.Number))
+}
+
+// affordable ranks as late the moves that could be on time only at the cost of copies ahead that do more for each byte, and returns the others.
+// That matters only while waiting users have screens: each move that those copies fail then takes more of the link, and makes others late too.
+func (s *Schedule) affordable(moves []*entry, uplink Uplink, rate int64) []*entry {
+	if !slices.ContainsFunc(moves, func(e *entry) bool { return e.Screen > 0 }) {
+		return moves
+	}
+	useful, before := s.useful(), []int64{0}
+	for i, e := range useful {
+		before = append(before, before[i]+e.Bytes)
+	}
+	return slices.DeleteFunc(slices.Clone(moves), func(e *entry) bool {
+		better := sort.Search(len(useful), func(i int) bool { return useful[i].Worth < worthUnit/float64(e.Bytes) })
+		left := rate - int64(float64(before[better])/uplink.Scale.Clock(restOfRush).Seconds())
+		e.rank = e.lateRank(uplink, rate)
+		return OnLink(e.Bytes, left) > e.slack(uplink)
+	})
 }
 
 // slack returns the time that is left for a move's rounds, if it is to be on time.
@@ -64,9 +93,7 @@ func (e *entry) slack(uplink Uplink) time.Duration { return uplink.OnTime - e.wa
 // Serving them in that order would keep everyone waiting until the last moment. So the shortest goes first,
 // and a move counts as shorter the nearer it is to being due.
 func rankMoves(moves []*entry, uplink Uplink, rate int64) {
-	slices.SortFunc(moves, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(b.waited, a.waited), cmp.Compare(a.Flow.Number, b.Flow.Number))
-	})
+	slices.SortFunc(moves, compareDue)
 	var kept largestFirst
 	var bytes int64
 	for _, e := range moves {
@@ -78,16 +105,13 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 			largest.rank, bytes = largest.lateRank(uplink, rate), bytes-largest.Bytes
 		}
 	}
-	if len(moves) > 0 && moves[0].rank.standing != timely && moves[0].waited > uplink.Scale.Clock(starvedAfter) {
-		moves[0].rank.standing = starved
-	}
 }
 
 // lateRank ranks a move that will be late whatever it gets. It leaves the link to copies that keep others on time,
 // unless it is small, others wait for it, its user's screen would soon have cost as much, or it has waited long. Each waits in proportion to its size.
 func (e *entry) lateRank(uplink Uplink, rate int64) rank {
 	r, scale := rank{late, float64(e.Bytes) / (time.Second + e.waited).Seconds()}, uplink.Scale
-	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(screenRepaidIn)))
+	small := max(carried(rate, max(scale.Clock(smallMove), lookahead)), carried(e.Screen, scale.Clock(restOfRush)))
 	if e.Bytes <= small || e.Blocks || e.waited > scale.Clock(overdueAfter) {
 		r.standing = pressing
 	}

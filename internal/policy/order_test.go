@@ -56,6 +56,18 @@ func TestAScreenMakesALateMoveWorthFinishing(t *testing.T) {
 	require.EqualValues(t, 0, first(t, move, useful))
 }
 
+func TestWhileUsersHaveScreensAFirstVisitLeavesRoomForCheaperDesktopsCopies(t *testing.T) {
+	visit, copies := waiting(0, firstVisit, time.Minute), demand(1, AheadClass, 25000*mib)
+	copies.Worth = 1.0 / 200
+	require.EqualValues(t, 0, first(t, visit, copies))
+	visit.Screen = Mbit
+	require.EqualValues(t, 1, first(t, visit, copies))
+	copies.Worth = 1.0 / 5000
+	require.EqualValues(t, 0, first(t, visit, copies), "their desktops cost more")
+	copies.Worth, copies.Bytes = 1.0/200, 5000*mib
+	require.EqualValues(t, 0, first(t, visit, copies), "there is time for both")
+}
+
 func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
 	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, time.Minute), waiting(1, 2*commuter, 0)))
 	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, 2*commuter, 0)))

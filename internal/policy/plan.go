@@ -63,7 +63,7 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total)}
 	if p.lanes.count(s.waiting, total); uplink.CopyAhead {
 		p.lanes.count(s.ahead, total)
-		p.crowded = usefulExceed(s.ahead, carried(total, uplink.OnTime))
+		p.crowded = exceed(s.useful(), carried(total, uplink.OnTime))
 	}
 	if p.crowded && len(s.waiting) == 0 {
 		p.total = total * fullPerMille / goodputPerMille
@@ -72,14 +72,12 @@ func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
 	return p
 }
 
-// usefulExceed reports whether the useful ones among some copies ahead, which are in order, come to more than so many bytes.
-func usefulExceed(ahead []*entry, bytes int64) bool {
-	for _, e := range ahead {
-		if bytes -= e.Bytes; e.Spare || bytes < 0 {
-			return !e.Spare
-		}
-	}
-	return false
+// exceed reports whether some flows come to more than so many bytes.
+func exceed(flows []*entry, bytes int64) bool {
+	return slices.ContainsFunc(flows, func(e *entry) bool {
+		bytes -= e.Bytes
+		return bytes < 0
+	})
 }
 
 func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
@@ -123,14 +121,23 @@ func (p *plan) offer(e *entry) {
 	case rate == 0:
 	case e.Limit == 0:
 		p.called.add(e.Peer)
-	case e.Session:
-		for range e.weight() {
-			p.sessions.add(e.node())
-		}
+	default:
+		takeSession(&p.sessions, e)
 	}
 	if e.Class == CutoverClass || e.Class == MoveClass {
 		p.place, p.before = p.place+1, p.before+e.Bytes
 	}
+}
+
+// takeSession counts the flow against its node's sessions if it needs one, and reports false if none is left.
+func takeSession(taken *counts[cluster.Node], e *entry) bool {
+	free := !e.Session || taken.of(e.node()) < mostSessions
+	if free && e.Session {
+		for range e.weight() {
+			taken.add(e.node())
+		}
+	}
+	return free
 }
 
 func (p *plan) rateFor(e *entry) int64 {

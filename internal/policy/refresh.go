@@ -126,7 +126,7 @@ func (r *Refresh) least() int64 {
 func (r *Refresh) worth(cost float64) float64 {
 	p := r.prospect
 	owed := math.Pow(missedWeight, float64(min(p.Missed, turnAfter))) * math.Pow(turnWeight, float64(min(p.Turns, turnAfter)))
-	return p.Chance * owed * (1 << 20) / cost
+	return p.Chance * owed * worthUnit / cost
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby

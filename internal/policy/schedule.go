@@ -102,6 +102,11 @@ func (s *Schedule) attend(e *entry) {
 	}
 }
 
+// useful returns the copies ahead that are not spare.
+func (s *Schedule) useful() []*entry {
+	return s.ahead[:sort.Search(len(s.ahead), func(i int) bool { return s.ahead[i].Spare })]
+}
+
 // Idle reports whether the schedule has no reason to plan before the next demand.
 func (s *Schedule) Idle() bool { return len(s.flows) == 0 }
 
@@ -141,7 +146,7 @@ func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant {
 	s.seq = max(s.seq+1, uint64(now))
 	total := s.capacity.update(now, uplink.Goodput(), s.attended)
 	urgent := s.rankWaiting(now, uplink, total)
-	useful := sort.Search(len(s.ahead), func(i int) bool { return s.ahead[i].Spare })
+	useful := len(s.useful())
 	p := newPlan(s, now, uplink, total)
 	p.offerAll(s.waiting[:urgent])
 	p.offerAhead(s.ahead[:useful])

@@ -7,7 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
+
+func TestTheFewSessionsOfBusyNodesShareTheWholeLink(t *testing.T) {
+	b := newBench(usual)
+	var demands []Demand
+	for flow := range uint64(40) {
+		d := demand(flow, MoveClass, 3*mib)
+		d.Flow.Node, d.Session, d.Sessions = []cluster.Node{"a/1", "a/2"}[flow%2], true, 1
+		demands = append(demands, d)
+	}
+	b.after(0, demands...)
+	require.Equal(t, []int64{b.whole() / 2, b.whole() / 2, 0}, []int64{b.rate(0), b.rate(1), b.rate(2)})
+}
 
 func TestABusyNodeIsGrantedFewerSessions(t *testing.T) {
 	for share, want := range map[float64]int{math.Inf(1): mostSessions, 0.5: 2, 0.25: 1, 0.01: 1} {
