@@ -106,7 +106,7 @@ func lastRelease(s *standby) habit {
 func product(s *standby, leaves time.Duration, idle bool) habit {
 	w, checkpoints := watch(s), policy.NewCheckpoints(epoch, true)
 	r := policy.Refresh{Memory: int64(len(s.held[codec.Memory])) * page.Size}
-	prospect := policy.Prospect{Chance: 1, Leaves: epoch.Add(leaves)}
+	prospect := policy.Prospect{Chance: 1, Leaves: epoch.Add(leaves), UsualStay: leaves}
 	r.Look(epoch, prospect)
 	return func(at time.Duration) (rounds []refresh) {
 		now := epoch.Add(at)
@@ -119,12 +119,12 @@ func product(s *standby, leaves time.Duration, idle bool) habit {
 		var lack policy.Lack
 		for tier := range policy.Fleeting {
 			if idle || tier == 0 {
-				_, lack[tier] = w.choose(lacking, func(w policy.Warmth) bool { return r.TierOf(w) == tier })
+				_, lack[tier] = w.choose(lacking, func(w policy.Warmth) bool { return r.TierOfReused(w) == tier })
 			}
 		}
 		var todo pages
 		if bid, due := r.Bid(lack); due {
-			todo, _ = w.choose(lacking, func(w policy.Warmth) bool { return r.TierOf(w) <= bid.Through })
+			todo, _ = w.choose(lacking, func(w policy.Warmth) bool { return r.TierOfReused(w) <= bid.Through })
 			if rounds = []refresh{{todo, codec.Good}}; policy.HasTime(bid.Need.Bytes, min(leaves-at, at), 1) {
 				rounds[0].most = codec.Dense
 			}
