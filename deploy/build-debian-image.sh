@@ -23,8 +23,8 @@ echo LANG=C.UTF-8 >"$root/etc/default/locale"
 echo '/dev/vda2 / ext4 discard 0 1' >"$root/etc/fstab"
 echo 'deb https://deb.debian.org/debian bookworm main' >"$root/etc/apt/sources.list"
 
-# A boot partition from 1 MiB, and the root from 128 MiB.
-echo 'default vmlinuz initrd=initrd.img root=/dev/vda2 rw quiet console=ttyS0 8250.skip_txen_test=1' >"$work/syslinux.cfg"
+# A boot partition from 1 MiB, and the root from 128 MiB. The kernel zeroes the pages that it frees, so that they cost a move nothing.
+echo 'default vmlinuz initrd=initrd.img root=/dev/vda2 rw quiet console=ttyS0 8250.skip_txen_test=1 init_on_free=1' >"$work/syslinux.cfg"
 truncate -s 2G "$disk"
 printf '%s\n' 1M,127M,e,'*' 128M | sfdisk -q "$disk"
 dd if=/usr/lib/syslinux/mbr/mbr.bin of="$disk" conv=notrunc status=none
