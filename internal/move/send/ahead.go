@@ -82,7 +82,7 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 	}
 	s.reading.Store(s.churn.read(now, lack, s.refresh.Scale))
 	bid, due := s.refresh.Bid(lack)
-	t.plan.lacking, t.plan.sends = lacking.Len(), func(w policy.Warmth) bool { return s.refresh.TierOf(w) <= bid.Through }
+	t.plan.lacking, t.plan.sends = lacking.Len(), func(w policy.Warmth) bool { return s.tierOf(w) <= bid.Through }
 	for v := range protocol.Volumes {
 		t.plan.todo[v] = s.source.Select(v, lacking[v], t.plan.sends)
 		for tier := range bid.Through + 1 {
@@ -96,7 +96,7 @@ func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err er
 func (t *transfer) tiers(pages source.Pages) (tiers [policy.Fleeting]source.Pages) {
 	for v := range protocol.Volumes {
 		t.sender.source.Warmths(v, pages[v], func(n page.Number, w policy.Warmth) {
-			if tier := t.sender.refresh.TierOf(w); tier < policy.Fleeting {
+			if tier := t.sender.tierOf(w); tier < policy.Fleeting {
 				tiers[tier][v] = append(tiers[tier][v], n)
 			}
 		})
