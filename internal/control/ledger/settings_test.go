@@ -71,6 +71,18 @@ func TestASecondCopyOfAPauseActsOnceAndDoesNotUndoTheResume(t *testing.T) {
 	require.ErrorIs(t, f.Pause.Err("a"), ErrPaused)
 }
 
+func TestASecondCopyOfAPauseThatHasNoRevisionDoesNotUndoTheResume(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	unseen := func(second int64, on bool) Order { // as from the release before
+		c := pauseAt(second, on)
+		return Order{Command: c, Event: c.Pause.Event(), Seen: &Seen{At: c.Pause.Issued}}
+	}
+	require.NoError(t, f.give(unseen(5, true)))
+	require.NoError(t, f.give(unseen(6, false)))
+	require.ErrorIs(t, f.give(unseen(5, true)), ErrOvertaken)
+	require.NoError(t, f.Pause.Err("a"))
+}
+
 func TestAnOrderThatIsPassedOnAndOneThatIsHeldUpAreRankedByTheirTimes(t *testing.T) {
 	for _, passedOnAt := range []int64{4, 6} {
 		for _, heldUpComesFirst := range []bool{false, true} {

@@ -213,10 +213,16 @@ func FuzzClient(f *testing.F) {
 		}
 		defer l.close()
 		require.GreaterOrEqual(t, l.size, int64(0))
-		got := make([]byte, 4)
-		if l.roundTrip(t.Context(), request{command: cmdRead, length: 4}, got) == nil {
-			hasChunks := bytes.Contains(input, encode(uint32(magicChunk))) // which may hold zeros, and come in any order
-			require.True(t, hasChunks || bytes.Contains(input, got))
+		const unread = 0xa5
+		got := bytes.Repeat([]byte{unread}, 4)
+		switch {
+		case l.roundTrip(t.Context(), request{command: cmdRead, length: 4}, got) != nil:
+		case bytes.Contains(input, encode(uint32(magicChunk))): // chunks may be holes, and come in any order
+			for _, b := range got {
+				require.True(t, b == 0 || bytes.IndexByte(input, b) >= 0, "the server did not send %#x", b)
+			}
+		default:
+			require.True(t, bytes.Contains(input, got))
 		}
 	})
 }

@@ -64,6 +64,7 @@ func TestMove(t *testing.T) {
 			require.Empty(t, departed.Err)
 			require.Equal(t, c.damage != "memory", departed.Memory == arrived.Memory)
 			require.Equal(t, c.damage != "disk", departed.Disk == arrived.Disk)
+			require.Equal(t, c.damage != "disk", departed.Overlay == arrived.Overlay)
 
 			<-source.Done()
 			require.True(t, bytes.Equal(image, r.memoryOf(source)))

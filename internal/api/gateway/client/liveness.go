@@ -45,6 +45,9 @@ func newLiveness(handshake time.Duration) liveness {
 	return liveness{roundTrip: min(handshake, longestRoundTrip), patience: leastPatience}
 }
 
+// nextPatience returns that of the channel which replaces this one for not reaching the desktop.
+func (l *liveness) nextPatience() time.Duration { return min(2*l.patience, mostPatience) }
+
 // ask notes a packet that the desktop must answer.
 func (l *liveness) ask(now clock.Time) {
 	if l.due == 0 {

@@ -36,6 +36,18 @@ func TestAGatewayThatAnswersOnlyPingsIsLeftAfterItsPatience(t *testing.T) {
 	require.Equal(t, leastPatience, after)
 }
 
+func TestGatewaysThatAllFailToReachTheDesktopAreChangedEverLessOften(t *testing.T) {
+	l := newLiveness(time.Millisecond)
+	for _, seconds := range []time.Duration{1, 2, 4, 8, 16, 16} {
+		after, _ := failsAfter(l, true)
+		require.Equal(t, seconds*time.Second, after)
+		l.patience = l.nextPatience()
+	}
+	l.heardDesktop()
+	after, _ := failsAfter(l, true)
+	require.Equal(t, time.Second, after, "one that has reached it is left as quickly as ever")
+}
+
 func TestAClientThatWasStoppedDoesNotTakeItsGatewayForSilent(t *testing.T) {
 	l, woke := newLiveness(time.Millisecond), start.Add(900*time.Millisecond)
 	l.ask(start)

@@ -149,7 +149,7 @@ func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, repla
 			return
 		}
 		if errors.Is(failure, errStranded) {
-			l.patience = min(2*replaces.patience, mostPatience)
+			l.patience = replaces.nextPatience()
 		}
 		if replaces == nil {
 			c.tryHost = 0
