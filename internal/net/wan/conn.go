@@ -78,11 +78,12 @@ func (c *Conn) watch(silence time.Duration, roster *cluster.Roster) {
 		}
 		// Keepalives stop while data is waiting, so two ends that wait for each other are rightly quiet.
 		bothWaiting := info.Snd_wnd == 0 && info.Rcv_wnd == 0 && info.Probes == 0
-		if info.Segs_in != segments || bothWaiting {
+		switch {
+		case info.Segs_in != segments || bothWaiting:
 			segments, heard = info.Segs_in, time.Now()
-		} else if c.resting.Load() {
+		case c.resting.Load(): // see Wake
 			heard = time.Now().Add(-silence / 2)
-		} else if time.Since(heard) >= silence {
+		case time.Since(heard) >= silence:
 			c.abort(ErrSilent)
 		}
 	}
