@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -117,13 +118,20 @@ func bySignature(head, tail []byte) string {
 
 // byType lets plain text pass if it is long or is padded to whole sectors, as a disk that was made for a test may be.
 func byType(head, tail []byte, size int64) string {
+	if what := cmp.Or(certainly(head), certainly(bytes.TrimRight(head, "\x00"))); what != "" { // a downloader may have set the size first
+		return what
+	}
+	if size < headSize && (allText(head, tail) || isText(mimetype.Detect(head)) && size%sectorSize != 0) {
+		return "a short text"
+	}
+	return ""
+}
+
+func certainly(head []byte) string {
 	for k := mimetype.Detect(head); k != nil; k = k.Parent() {
 		if name, _, _ := strings.Cut(k.String(), ";"); certain[name] != "" {
 			return certain[name]
 		}
-	}
-	if size < headSize && (allText(head, tail) || isText(mimetype.Detect(head)) && size%sectorSize != 0) {
-		return "a short text"
 	}
 	return ""
 }
@@ -134,8 +142,10 @@ func isText(kind *mimetype.MIME) bool {
 
 // allText reports whether a file begins and ends as text does. It allows the zeros of UTF-16, but not the zeros or ones of a blank disk.
 func allText(head, tail []byte) bool {
-	characters := slices.DeleteFunc(slices.Clone(tail), func(b byte) bool { return b == 0 || b == 0xff })
-	return 2*len(characters) >= len(tail) && isText(mimetype.Detect(head)) && isText(mimetype.Detect(characters))
+	return !slices.ContainsFunc([][]byte{head, tail}, func(end []byte) bool {
+		characters := slices.DeleteFunc(slices.Clone(end), func(b byte) bool { return b == 0 || b == 0xff })
+		return 3*len(characters) < len(end) || !isText(mimetype.Detect(characters))
+	})
 }
 
 // suspect says why a file that [identify] has let pass may not be a disk. A blank disk, or one of unknown content, is not suspect.

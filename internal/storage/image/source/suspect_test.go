@@ -28,6 +28,7 @@ func TestTextIsNoDiskEvenInWholeSectors(t *testing.T) {
 		"UTF-8":   func(size int) []byte { return filled("語の頁\n", size) },
 		"Latin-1": func(size int) []byte { return filled("caf\xe9\n", size) },
 		"UTF-16":  func(size int) []byte { return append([]byte("\xff\xfe"), filled("n\x00o\x00\n\x00", size-2)...) },
+		"no BOM":  func(size int) []byte { return filled("n\x00o\x00\n\x00", size) },
 		"script":  func(size int) []byte { return filled("#!/bin/sh\n", size) },
 	} {
 		for _, size := range []int{512, 4096, 65536} {
@@ -50,9 +51,12 @@ func TestOtherFilesInWholeSectorsAreRefusedOrDoubted(t *testing.T) {
 		_, err := Open(writeFile(t, disk[:sectorSize]), Detect)
 		require.ErrorContains(t, err, "truncated")
 	}
+	_, err := Open(writeFile(t, with(0, "<html><body>404</body></html>")), Detect)
+	require.ErrorContains(t, err, "a web page")
+
 	unfinished := filepath.Join(t.TempDir(), "office.raw.crdownload")
 	require.NoError(t, os.WriteFile(unfinished, formatted(2), 0o600))
-	_, err := Open(unfinished, Detect)
+	_, err = Open(unfinished, Detect)
 	require.ErrorContains(t, err, "has not finished")
 }
 
