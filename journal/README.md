@@ -140,6 +140,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [soak](soak.md) | A long run under faults |
 | [one-outside-checker](one-outside-checker.md) | Merging those two into one audit |
 | [promises-again](promises-again.md) | The audit repeated after the latest changes |
+| [stricter-audit](stricter-audit.md) | Closing the audit's loopholes, and showing that its new rules can fail |
 
 ## The lab
 

@@ -57,6 +57,11 @@ A simulation of two ends reproduced the waits. Its requests and replies have 1,5
 
 An answer that had waited out a pause counted as a round trip, and raised the timeout by about the pause's length. And a record of over 520 bytes was never repeated early, because
 [screens must not be sent twice](users-on-the-uplink.md). So a freeze and one lost packet added up. Now a stream repeats long records too, but only for half a second after the user has had to wait, only up to 4 KiB,
-and not while the uplink holds it back. The second row shows that the desktop's end must learn of the wait as well: it has no timeout of its own while it is paused.
+and not while the uplink holds it to under 270 kB/s. The second row shows that the desktop's end must learn of the wait as well: it has no timeout of its own while it is paused.
+
+At first any limit from the uplink switched that off. A run of the audit then had a wait of 442 ms, just after a move and during another desktop's cutover on the same link.
+That is when packets are likeliest to be lost, and also when users are limited, though to far more than they use. With a limit of 400 KiB/s the simulation gave the first row's figures again, and now gives the last's.
+
+In eleven logs of the lab from after the change, with 946 journeys of users, a client never changed gateway but for a journey or to reach its desktop's node. None of those runs was the whole rush.
 
 Probes of a silent end now slow down to one in 400 ms, and no longer to one a second. At one a second, a single lost probe broke the promise to go on within a second.

@@ -23,10 +23,10 @@ These come from the brief, the README and `docs/`. The last column names the aud
 | Two releases work together, also with each other's commands | Guarantees, upkeep | Every rule, in the mixed stage |
 | One slow disk stalls no write and closes no site | Guarantees, sick nodes | `freeze`, `wait` and `outcomes`, which it does not excuse. Writes through `disk serve` are held only to 4 s |
 | A full disk stops neither the ledger nor a lease, and a refusal names the node | The same | `requests`, `outcomes` |
-| A sick node is noticed, gets nothing new, and regains its standing | Sick nodes | `reports` and `recovery`, for its alarm. Not what is placed there |
+| A sick node is noticed, gets nothing new, and regains its standing | Sick nodes | `reports` and `recovery` for its alarm, and `placement` for moves. Not new desktops, standbys or replicas |
 | Saved notes survive a reboot | Guarantees, stand-in | `notes`. Not the page's own script |
 | A revoked token stops within a second, and `connect` exits with 3 | Guarantees, users | `tokens`. Not expiry, roles or expulsion |
-| A late order undoes no later one, and spares a name's next desktop | Guarantees, desktops | `orders` |
+| A late order undoes no later one, and spares a name's next desktop | Guarantees, desktops, upkeep | `orders`, also for pauses, nodes' drains, uplinks and images. Not for sites' drains, pushes, the roster or revocations |
 | A deleted desktop is restored with every write; an erased one leaves no unlisted copy | The same | `orders`, `disk`, `erasure`. Not the clock that erases it |
 | A request is durable, a repeat starts nothing, a later one supersedes, and a cancel is final | Architecture, command line | `requests`, `outcomes` |
 | Long stops are listed, and a move reports its freeze | Guarantees, command line | `reports` |
@@ -34,8 +34,10 @@ These come from the brief, the README and `docs/`. The last column names the aud
 | A lost site's desktops are listed and boot in a higher epoch, from a disk of one moment no older than was said. The site's return runs nothing, and others go on | Guarantees, lost site | `lost-site`. Not that the old site's disks are left whole, and not with a second fault |
 | A virtual machine keeps its memory, disk and console through moves and faults | QEMU | `memory`, `disk`, `stream` and the rules of timing |
 | Its ports, its guards, its clock, its screen and its shutdown | Guest network, QEMU | No |
-| `desktop ready`, forecasts, reports, metrics and events tell the truth | Desktops, upkeep, rush, monitoring | No |
-| Imports and exports are exact; sheets; following; users' allowances; keys and roles | Images, desktops, users, security | No |
+| `desktop ready` tells the truth | Desktops | `ready`, when it says yes |
+| An export is exact | Desktops | `disk`, for a disk that is not being written |
+| Forecasts, reports, metrics and events tell the truth | Upkeep, rush, monitoring | No |
+| Imports are exact; sheets; following; users' allowances; keys and roles | Images, desktops, users, security | No |
 | A crowd of requests stops nobody; shares of the link; on-time shares and other figures | Overload, moves, performance | No. The scenarios do |
 
 ## Can it see a breach?
@@ -72,10 +74,10 @@ No acknowledged write was lost, no desktop ran twice, no byte of a connection wa
 | | Finding | State |
 |---|---|---|
 | 1 | A move that names a node with a slow disk pauses its desktop 20 times, for 250 ms each, and is then refused. The manual said that it is carried out | The manual is corrected, and the audit accepts the refusal. It should come after the first attempt |
-| 2 | Twice a reply took 510 and 559 ms longer than usual, with no fault on its path. The second met no stop either, on a machine that was short of cores | Cause not found |
+| 2 | Twice a reply took 510 and 559 ms longer than usual, with no fault on its path. The second met no stop either, on a machine that was short of cores | See [leaving-a-gateway.md](leaving-a-gateway.md) |
 | 3 | A starved destination of the last release reported 210 ms for a freeze of 359 ms | The audit now allows that of a starved daemon, as it did of a paused node. The limit of 500 ms is still judged from `/proc` |
 | 4 | `desktop show` keeps eight stalls, so a few short ones push a reboot out of it within seconds | The last four reboots now stay, and the manual says so |
-| 5 | On an overloaded machine, with a node cut off every few seconds, a client took 2.9 s to leave a dead gateway | Probably its longer wait at gateways that fall silent in a row, which `docs/overload.md` describes. Seen once, in a run with a planted bug |
+| 5 | On an overloaded machine, with a node cut off every few seconds, a client took 2.9 s to leave a dead gateway | Probably its longer wait at gateways that fall silent in a row, which [is gone now](leaving-a-gateway.md). Seen once, in a run with a planted bug |
 
 ## The audit's own errors
 
@@ -108,5 +110,5 @@ A second reader found that some of today's changes made the checks weaker. None 
 
 - The lab does not compare the disk across a move inside a site if the desktop writes at once.
 - On a small machine, fewer desktops get the fine heartbeat before their cutover. A stall can then read 200 ms short, and a user's wait 480 ms.
-- The audit sees a virtual machine's reboot only if over half of its filled pages are zeros, or by the guest's own check.
-- Any drain, full disk or slow disk excuses a missing checksum, and any refusal is accepted for a move that names a sick node.
+- [Since mended](stricter-audit.md): the audit saw a virtual machine's reboot only if over half of its filled pages are zeros, or by the guest's own check.
+- Likewise: any drain, full disk or slow disk excused a missing checksum, and any refusal was accepted for a move that names a sick node.

@@ -92,6 +92,11 @@ func (p *path) setLimit(now clock.Time, rate float64) {
 
 func (p *path) limited() bool { return p.limit > 0 && p.limit < p.ownPace() }
 
+// affords reports whether the limit, if there is one, lets so many bytes go in a time.
+func (p *path) affords(bytes int, within time.Duration) bool {
+	return p.limit == 0 || p.limit*within.Seconds() >= float64(bytes)
+}
+
 func (p *path) pace() float64 {
 	if p.limited() {
 		return p.limit

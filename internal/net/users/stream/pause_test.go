@@ -10,12 +10,17 @@ import (
 
 // waitsAcrossPauses asks for 1,500 bytes with as many, over a lossy path of 80 ms. The answering end often pauses, and then
 // resumes either where it was or, as after a move, on a path of which neither end knows anything.
+// The uplinks hold both ends to a limit, as they do beside a cutover, unless that is zero.
 // It returns, sorted, how long each request took that met a pause.
-func waitsAcrossPauses(t *testing.T, pause time.Duration, moves bool) (waits []time.Duration) {
+func waitsAcrossPauses(t *testing.T, pause time.Duration, moves bool, limit float64) (waits []time.Duration) {
 	p := newPair(t, wan(100, 0.02))
 	write := func(s *Stream) {
 		s.Write(nil, make([]byte, MaxRecord))
 		s.Write(nil, make([]byte, 1500-MaxRecord))
+	}
+	p.feed = func() {
+		p.ends[0].Limit(p.now, limit)
+		p.ends[1].Limit(p.now, limit)
 	}
 	answered := false
 	p.take[1] = func(record []byte) bool {
@@ -57,9 +62,12 @@ func waitsAcrossPauses(t *testing.T, pause time.Duration, moves bool) (waits []t
 
 func TestAPauseAndLostPacketsTogetherAddUnderHalfASecond(t *testing.T) {
 	const pause, usual = 300 * time.Millisecond, 80 * time.Millisecond
-	for _, moves := range []bool{false, true} {
-		waits := waitsAcrossPauses(t, pause, moves)
-		t.Logf("moves=%t: median %v, p99 %v, longest %v", moves, waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+	for _, c := range []struct {
+		moves bool
+		limit float64
+	}{{false, 0}, {true, 0}, {true, 400 << 10}} {
+		waits := waitsAcrossPauses(t, pause, c.moves, c.limit)
+		t.Logf("%+v: median %v, p99 %v, longest %v", c, waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 		require.Less(t, waits[len(waits)-1]-usual, 500*time.Millisecond)
 	}
 }

@@ -163,7 +163,7 @@ func (s *Stream) nextData(now, stamp clock.Time) (offset uint64, data []byte) {
 }
 
 func (s *Stream) thin() bool {
-	return s.Unacked() <= thinBytes && (s.state.Acked >= s.bulk || s.out.hurried && !s.out.path.limited())
+	return s.Unacked() <= thinBytes && (s.state.Acked >= s.bulk || s.out.hurried && s.out.path.affords(thinBytes, repeatDelay))
 }
 
 // Deadline returns when Send may next have a packet, if nothing is written or received before.
