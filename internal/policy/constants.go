@@ -222,8 +222,9 @@ const (
 	refreshPages = 8192        // or this many pages, however little has changed in each: a move would have to read and hash them all
 	confirmEvery = time.Minute // or once its keeper has not been heard for this long, since it may have lost the standby
 
-	// A session costs as much as this part of the memory's size would. So a refresh of that size is worth half as much, for each byte, as a large one.
-	sessionPart = 128
+	// A refresh of less than this, or than this part of the memory's size, is worth that much less for each byte: a session costs
+	// round trips and work, and sends some pages twice. Larger ones all count in full, so that only cost decides who is given up.
+	fullRefresh, fullRefreshPart = 1 << 20, 512
 )
 
 // The pause.

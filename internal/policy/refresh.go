@@ -89,11 +89,11 @@ func (r *Refresh) Tier(repeats float64, whole bool) (t Tier) {
 	return t
 }
 
-// Bid returns what to ask for, if a refresh is due. It chooses the tiers that give most for each byte, with a session's own cost counted in.
+// Bid returns what to ask for, if a refresh is due. It chooses the tiers that give most for each byte, of which a small refresh wastes some on its session.
 func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
-	overhead := float64(r.Memory / sessionPart)
+	full := max(r.Memory/fullRefreshPart, fullRefresh)
 	if r.phase == Sending {
-		overhead = 1
+		full = 1
 	}
 	var sum Amount
 	var useful float64
@@ -101,7 +101,7 @@ func (r *Refresh) Bid(lack Lack) (bid Bid, due bool) {
 		sum.Pages, sum.Bytes = sum.Pages+a.Pages, sum.Bytes+a.Bytes
 		useful += float64(a.Bytes) * math.Pow(lasting[t]/lasting[0], lastingWeight)
 		enough := sum.Bytes >= r.least() || sum.Pages >= refreshPages
-		if share := useful / (float64(sum.Bytes) + overhead); t == 0 || enough && !due || share > bid.Need.Worth {
+		if share := useful / float64(max(sum.Bytes, full)); t == 0 || enough && !due || share > bid.Need.Worth {
 			spare := Tier(t) == Fleeting-1 || r.prospect.Chance < usefulChance
 			bid, due = Bid{Tier(t), Need{Class: AheadClass, Bytes: sum.Bytes, Worth: share, Spare: spare, Session: true}}, enough
 		}
