@@ -14,6 +14,9 @@ const (
 	// So does one that has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
 	overdueAfter, starvedAfter = 2 * Hour, 4 * Hour
 
+	// A new move counts as longer by a part of what is left of newFor.
+	newFor, newPart = Minute / 15, 4
+
 	// ReviewEvery is how often a host works out again where its desktops are likely to go.
 	ReviewEvery = 15 * Minute
 

@@ -169,6 +169,7 @@ func (m *Move) Need(bytes int64) Need {
 	switch whole := m.Link.Capacity; m.phase {
 	case Sprinting:
 		need.Class, need.Floor = CutoverClass, max(need.Floor, min(m.had/2, whole/cutoverPart))
+		need.Bytes = max(bytes-carried(need.Floor, lookahead), 0) // a sprint is what the floor is for, unless it is a large one
 	case Paused: // by when others hear of it, RELEASE has left
 		need = Need{Class: CutoverClass}
 	}

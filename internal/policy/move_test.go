@@ -86,6 +86,15 @@ func TestRoundsThatWaitForTheLoadAreRarerForMorePages(t *testing.T) {
 	}
 }
 
+func TestASprintHoldsItsOwnSizeOrItsFloorAndNotBoth(t *testing.T) {
+	s := &script{t: t, now: morning}
+	require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
+	require.Equal(t, SendSprint, s.step(4096, false, false))
+	small, large := entry{Demand: Demand{Need: s.Need(4096)}}, entry{Demand: Demand{Need: s.Need(mib)}}
+	require.Equal(t, small.Floor, small.appetite())
+	require.InEpsilon(t, mib/lookahead.Seconds(), large.appetite(), 0.01)
+}
+
 func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := &script{t: t, now: morning}

@@ -91,14 +91,16 @@ func (e *entry) slack(uplink Uplink) time.Duration { return uplink.OnTime - e.wa
 // in the order in which they are due, and gives up the largest so far whenever one would miss.
 //
 // Serving them in that order would keep everyone waiting until the last moment. So the shortest goes first,
-// and a move counts as shorter the nearer it is to being due.
+// and a move counts as shorter the nearer it is to being due. One that has just been requested counts as a little longer,
+// so that it does not interrupt one that is nearly as short, whose desktop would meanwhile write again to the pages that have been sent.
 func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	slices.SortFunc(moves, compareDue)
 	var kept largestFirst
 	var bytes int64
 	for _, e := range moves {
 		left := max(e.slack(uplink)-urgentBefore, 0).Seconds() / uplink.OnTime.Seconds()
-		e.rank = rank{timely, float64(e.Bytes) * max(left*left, 1/mostUrgency)}
+		handicap := carried(rate, max(uplink.Scale.Clock(newFor)-e.waited, 0)/newPart)
+		e.rank = rank{timely, float64(e.Bytes+handicap) * max(left*left, 1/mostUrgency)}
 		heap.Push(&kept, e)
 		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
 			largest := heap.Pop(&kept).(*entry)

@@ -74,6 +74,12 @@ func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
 	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 14*time.Minute), waiting(1, 2*commuter, 0)), "it is too late for that")
 }
 
+func TestANewMoveInterruptsOnlyOneThatIsMuchLonger(t *testing.T) {
+	require.EqualValues(t, 0, first(t, waiting(0, commuter+4*mib, 3*time.Second), waiting(1, commuter, 0)))
+	require.EqualValues(t, 1, first(t, waiting(0, 2*commuter, 3*time.Second), waiting(1, commuter, 0)))
+	require.EqualValues(t, 1, first(t, waiting(0, commuter+4*mib, 8*time.Second), waiting(1, commuter, 5*time.Second)), "neither is new")
+}
+
 func TestLateMovesNeitherStarveNorMakeOthersLate(t *testing.T) {
 	demands := []Demand{waiting(0, commuter, 0)}
 	for flow := range uint64(20) {
