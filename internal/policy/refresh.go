@@ -137,6 +137,12 @@ func (r *Refresh) cost(lacking int64) float64 {
 	return float64(lacking+leastRefresh) + rate*r.left.Seconds()
 }
 
+// Thin reports whether pages have each changed so little that they take the nodes longer than the link.
+// To copy them ahead saves a move some work, and the link next to nothing.
+func Thin(a Amount, capacity int64) bool {
+	return time.Duration(a.Pages)*pageWork > OnLink(a.Bytes, capacity)
+}
+
 // Inquiry returns what to ask for, to learn what a keeper holds.
 func (r *Refresh) Inquiry() Need {
 	r.phase = max(r.phase, Bidding)

@@ -115,3 +115,11 @@ func TestAStandbyThatLacksNothingIsOnlyConfirmed(t *testing.T) {
 	_, due = r.Bid(Lack{})
 	require.True(t, due, "a minute has passed")
 }
+
+func TestOnlyPagesThatHaveHardlyChangedAreThin(t *testing.T) {
+	link := usual.Goodput()
+	require.True(t, Thin(Amount{Pages: 5000, Bytes: 5000 * 40}, link))
+	require.False(t, Thin(Amount{Pages: 5000, Bytes: 5000 * 1000}, link))
+	require.False(t, Thin(Amount{Pages: 5000, Bytes: 5000 * 40}, link/10), "a slower link is worth the work")
+	require.False(t, Thin(Amount{}, link))
+}

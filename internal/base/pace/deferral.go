@@ -1,12 +1,17 @@
 package pace
 
-import "time"
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
+)
 
 // calmShare is what the share of bulk work grows back to in some seven seconds without a wait.
 const calmShare = 64
 
-// Strained reports whether any signal has shown a wait in the last several seconds.
-func Strained() bool { return Share() < calmShare }
+// Strained reports whether, in the last several seconds, any signal has shown a wait, or moves have been ending on a busy machine.
+// Those are slowed long before any desktop waits.
+func Strained() bool { return Share() < calmShare || latelyUrgent() && parallel.Busy() }
 
 // A Deferral bounds how long some work is put off. Its zero value has put nothing off.
 type Deferral struct{ since time.Time }

@@ -2,6 +2,8 @@ package pace
 
 import (
 	"runtime"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,9 +14,21 @@ const urgentNice = -10
 // urgent leaves half of the cores to desktops and to the control plane, however many moves are ending.
 var urgent = make(chan struct{}, max(runtime.NumCPU()/2, 1))
 
+// lastUrgent is when Urgent was last called.
+var lastUrgent atomic.Pointer[time.Time]
+
+// rushLasts spans the gaps between a node's moves in a rush.
+const rushLasts = 10 * time.Second
+
+func latelyUrgent() bool {
+	last := lastUrgent.Load()
+	return last != nil && time.Since(*last) < rushLasts
+}
+
 // Urgent has the kernel prefer the calling goroutine to ordinary threads, until it calls end. That is for the steps around a freeze:
 // a desktop goes on writing while they wait for a core, so each wait makes the next step larger. It takes CAP_SYS_NICE or an RLIMIT_NICE.
 func Urgent() (end func()) {
+	lastUrgent.Store(new(time.Now()))
 	select {
 	case urgent <- struct{}{}:
 	default:

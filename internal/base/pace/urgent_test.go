@@ -3,6 +3,8 @@ package pace
 import (
 	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -29,4 +31,14 @@ func TestUrgencyEndsWithItsWorkAndIsKeptToHalfOfTheCores(t *testing.T) {
 	}
 	defer Urgent()()
 	require.Equal(t, usual, nice())
+}
+
+func TestMovesCountAsARushOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		Urgent()()
+		time.Sleep(rushLasts - time.Millisecond)
+		require.True(t, latelyUrgent())
+		time.Sleep(time.Millisecond)
+		require.False(t, latelyUrgent())
+	})
 }

@@ -74,6 +74,17 @@ func crowded(perCore float64) bool {
 // Tests that share a machine replace it.
 var Idle = func() bool { return !crowded(0.5) }
 
+// Busy reports whether over half of the cores have been in use, since about the last call.
+func Busy() bool {
+	g := &machine
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.measured) >= useEvery {
+		g.measure()
+	}
+	return g.ours > float64(g.cores)/2
+}
+
 func (g *gauge) count() {
 	var text [128]byte
 	n, _ := loadFile().ReadAt(text[:], 0)

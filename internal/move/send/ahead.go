@@ -14,11 +14,15 @@ import (
 // copyAhead looks at the desktop, and refreshes the standby if that is due. It returns errReplan if turn ends first, or the next look comes.
 func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	s := t.sender
-	if s.putOff.Waits(time.Now(), t.session == nil && s.mover.rushed(), mostPutOff) {
+	if t.givesWay() {
 		return nil
 	}
 	need, due, err := t.look(ctx)
 	if err == nil {
+		wasThin := s.thin
+		if s.thin = policy.Thin(policy.Amount{Pages: t.plan.todo.Len(), Bytes: t.plan.bytes()}, t.capacity()); s.thin && !wasThin && t.givesWay() {
+			return nil
+		}
 		need, due = t.orCheckpoint(need, due)
 	}
 	if err != nil || !due && t.session == nil {
@@ -50,6 +54,12 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	lacking := s.mirror.Lacking()
 	s.noteLag(t.plan.made, lacking.Len())
 	return nil
+}
+
+// givesWay reports whether copying ahead should leave the node's cores to moves for now.
+func (t *transfer) givesWay() bool {
+	s := t.sender
+	return s.putOff.Waits(time.Now(), t.session == nil && (s.mover.rushed() || s.thin && pace.Strained()), mostPutOff)
 }
 
 // look scans the desktop, and plans a round of the pages that the policy chooses.

@@ -40,6 +40,7 @@ type sender struct {
 	mirror  *source.Mirror
 	created time.Time
 	putOff  pace.Deferral // of copying ahead
+	thin    bool          // as policy.Thin said of the last look's plan
 	refresh policy.Refresh
 	prices  [policy.Fleeting][protocol.Volumes]policy.Price
 	retries policy.Retries
