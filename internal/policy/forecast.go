@@ -136,6 +136,9 @@ func (f *forecast) outpaces(changed int64, took time.Duration) bool {
 	return took > 2*batchTime && OnLink(changed, f.Link.Capacity) > took*2/3
 }
 
+// quiet reports whether the desktop has lately changed far less than would outpace sprints.
+func (f *forecast) quiet() bool { return f.dirtyRate < f.Link.Capacity/4 }
+
 // hopeless returns why a move that has stopped converging is refused.
 func (f *forecast) hopeless() error {
 	if f.rounds < patienceRounds || f.stalled < patience {

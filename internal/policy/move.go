@@ -55,6 +55,7 @@ type Move struct {
 	sought   time.Duration // a lull, in earlier attempts
 	had      int64         // the rate that was granted as the attempt opened
 	outpaced bool          // sprints have failed to keep up with the desktop
+	excused  bool          // they did so before, which was taken for a burst of writes
 	sprints  sprints
 
 	checkpointed time.Time
@@ -84,6 +85,8 @@ func (m *Move) Observe(o Outlook) {
 	if m.observe(o); m.phase == Sprinting {
 		m.sprints.changed += o.Bytes
 		m.outpaced = m.outpaces(m.sprints.changed, o.At.Sub(m.sprints.began))
+	} else if m.outpaced && !m.excused && m.quiet() {
+		m.outpaced, m.excused = false, true
 	}
 }
 

@@ -95,6 +95,21 @@ func TestASprintHoldsItsOwnSizeOrItsFloorAndNotBoth(t *testing.T) {
 	require.InEpsilon(t, mib/lookahead.Seconds(), large.appetite(), 0.01)
 }
 
+func TestOneBurstThatOutpacesSprintsDoesNotEndThem(t *testing.T) {
+	s := &script{t: t, now: morning}
+	burst := func() {
+		for s.step(mib/4, false, false) == SendSprint {
+			require.Less(t, s.now.Sub(morning), time.Second)
+		}
+		require.Equal(t, Attempting, s.Phase())
+	}
+	require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
+	burst()
+	require.Equal(t, SendSprint, s.step(4096, true, false))
+	burst()
+	require.Equal(t, Pause, s.step(4096, true, false), "after a second, it pauses straight after a round")
+}
+
 func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := &script{t: t, now: morning}
