@@ -38,16 +38,17 @@ The table gives the lowest rates. If a latency reaches five times its limit, eac
 | Transfers for moves and copying ahead | One or two run at once, in place of six. Few others connect before their turn, and moves start up to a second apart. |
 | Copying ahead, while the node sends moves or has taken one in within 5 s | New copies wait, for up to 30 s at a time. |
 | Measuring the size of waiting moves | About 30 start each second, one at a time. |
-| Copying standbys to their heirs | About 6 start each second, one at a time. Each first waits up to 2 minutes while the node is strained. |
+| Copying standbys to their heirs | About 6 start each second, one at a time. Each first waits up to 2 minutes for the node to be less busy. |
 | Repairing replicas, and compacting them | Four batches of each run at a time, with breaks of at most 1 s. If a desktop writes faster than its replica is compacted, its writes wait for that work. |
 | Boots | At most three start each second, but none waits over 10 s. A desktop that reboots after a fault does not wait. |
 | Clients' calls | They start one at a time, a few milliseconds apart. `status` and the other calls that need no quorum do not wait. |
 | What desktops send to their users | The node allows 256 KiB/s for each core, shared equally among the desktops that are streaming. Screens skip frames, and typing is not held back. Only a lack of CPU has this effect. |
 
 If the control plane keeps waiting for a core, the daemon also confines itself to a quarter of its cores, and at least two, until that has stopped for about 15 s.
+While any latency has recently been too high, it collects garbage less often, which takes up to 128 MiB more memory.
 
-A node is **strained** if any latency has been too high in the last several seconds, or if one of its moves has ended in the last 10 s and over half of its cores are in use.
-It then collects garbage less often, which takes up to 128 MiB more memory. It also puts off, for up to 30 s at a time, copying ahead pages that have each changed so little that they would save the link next to nothing.
+Work that saves little also waits if one of the node's moves has ended in the last 10 s and over half of its cores are in use. That is bringing a heir's copy up to date,
+a desktop's first indexing for splices, and copying ahead pages that have each changed so little that they would save the link next to nothing.
 
 ## Trouble makes no more work
 

@@ -9,9 +9,12 @@ import (
 // calmShare is what the share of bulk work grows back to in some seven seconds without a wait.
 const calmShare = 64
 
-// Strained reports whether, in the last several seconds, any signal has shown a wait, or moves have been ending on a busy machine.
-// Those are slowed long before any desktop waits.
-func Strained() bool { return Share() < calmShare || latelyUrgent() && parallel.Busy() }
+// Strained reports whether any signal has shown a wait in the last several seconds.
+func Strained() bool { return Share() < calmShare }
+
+// Pressed reports whether the process is strained, or moves have lately been ending on a busy machine.
+// Those are slowed long before any desktop waits, so it is the time to put off what saves little.
+func Pressed() bool { return Strained() || latelyUrgent() && parallel.Busy() }
 
 // A Deferral bounds how long some work is put off. Its zero value has put nothing off.
 type Deferral struct{ since time.Time }

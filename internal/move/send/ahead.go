@@ -59,7 +59,7 @@ func (t *transfer) copyAhead(ctx, turn context.Context) error {
 // givesWay reports whether copying ahead should leave the node's cores to moves for now.
 func (t *transfer) givesWay() bool {
 	s := t.sender
-	return s.putOff.Waits(time.Now(), t.session == nil && (s.mover.rushed() || s.thin && pace.Strained()), mostPutOff)
+	return s.putOff.Waits(time.Now(), t.session == nil && (s.mover.rushed() || s.thin && pace.Pressed()), mostPutOff)
 }
 
 // look scans the desktop, and plans a round of the pages that the policy chooses.

@@ -153,7 +153,7 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 // indexWaits reports whether a round should do without splices for now. To find them, all of the memory must first be read,
 // and a desktop's first copy ahead comes just after its arrival, in the midst of a rush.
 func (s *sender) indexWaits(round *policy.Round) bool {
-	return s.unindexed.Waits(time.Now(), round.Ahead && pace.Strained(), mostUnindexed)
+	return s.unindexed.Waits(time.Now(), round.Ahead && pace.Pressed(), mostUnindexed)
 }
 
 // remember lets the shadow follow the desktop's first goal.

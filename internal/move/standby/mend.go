@@ -89,6 +89,12 @@ func (st status) pushDue() bool {
 	return now != st.pushed.mark && (since > wait || st.draining || st.awaited || st.pushed.mark == mark{}) || since > recheckAfter
 }
 
+// pushGivesWay reports whether a push that is due should wait. It does so more readily if the heir has an earlier version.
+func (st status) pushGivesWay() bool {
+	backed := st.pushed.to == st.heir && st.pushed.mark != mark{}
+	return !st.draining && !st.awaited && (st.slowPort || pace.Strained() || backed && pace.Pressed())
+}
+
 // Unsafe returns how many copies might be lost to the site if this node stopped now. Those of its own desktops do not count.
 func (s *Shelf) Unsafe() (count int) {
 	for _, sl := range s.all() {
@@ -141,7 +147,7 @@ func (s *Shelf) workFor(sl *slot) func(context.Context, *slot) error {
 			})
 		}
 	case st.duty == leading && st.pushDue():
-		if !sl.putOff.Waits(time.Now(), (pace.Strained() || st.slowPort) && !st.draining && !st.awaited, mostPutOff) {
+		if !sl.putOff.Waits(time.Now(), st.pushGivesWay(), mostPutOff) {
 			return s.push
 		}
 	case st.duty == leaving && st.id != "" && !st.obsolete() && st.host != "":
