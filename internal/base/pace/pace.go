@@ -60,18 +60,31 @@ func Share() float64 { return process.allowed() }
 
 // A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
 type Piece struct {
-	pacer *pacer
-	began time.Time
+	pacer   *pacer
+	began   time.Time
+	awaited bool
 }
 
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
+// BeginAwaited starts a piece that a requested move is waiting for, of which only a few are under way at once. It rests for no
+// longer than it took. A move costs CPU for as long as it waits, so longer rests would only keep the machine short of cores.
+func BeginAwaited() Piece {
+	p := Begin()
+	p.awaited = true
+	return p
+}
+
 // End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
 func (p Piece) End() {
 	defer p.pacer.count(-1)
 	for ended := time.Now(); ; {
-		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
+		rest := p.pacer.rest(ended.Sub(p.began))
+		if p.awaited {
+			rest = min(rest, ended.Sub(p.began))
+		}
+		left := rest - time.Since(ended)
 		if left <= 0 {
 			return
 		}
@@ -93,7 +106,7 @@ type pacer struct {
 
 func (p *pacer) begin() Piece {
 	p.count(1)
-	return Piece{p, time.Now()}
+	return Piece{pacer: p, began: time.Now()}
 }
 
 func (p *pacer) count(workers int) {

@@ -128,3 +128,20 @@ func TestASteadyGateSpacesACrowdEvenWhileCalm(t *testing.T) {
 		require.InEpsilon(t, crowd*piece, time.Since(began), 0.1)
 	})
 }
+
+func TestWorkThatAMoveWaitsForKeepsHalfOfItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer()
+		p.slowDown(100)
+		rest := func(awaited bool) time.Duration {
+			work := p.begin()
+			work.awaited = awaited
+			time.Sleep(piece)
+			ended := time.Now()
+			work.End()
+			return time.Since(ended)
+		}
+		require.Equal(t, piece, rest(true))
+		require.Greater(t, rest(false), 10*piece)
+	})
+}
