@@ -64,8 +64,12 @@ func (t *transfer) givesWay() bool {
 
 // look scans the desktop, and plans a round of the pages that the policy chooses.
 func (t *transfer) look(ctx context.Context) (need policy.Need, due bool, err error) {
-	defer pace.Begin().End()
 	s := t.sender
+	if err := s.mover.looks.Acquire(ctx, 1); err != nil {
+		return need, false, err
+	}
+	defer s.mover.looks.Release(1)
+	defer pace.Begin().End()
 	if err := s.mirror.Scan(false); err != nil {
 		return need, false, err
 	}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -31,6 +32,10 @@ import (
 
 // sizingWork is about what it takes to size a move whose desktop has been scanned before.
 const sizingWork = 10 * time.Millisecond
+
+// mostLooks is how many desktops are scanned for copying ahead at once. A first scan hashes the whole memory, and can use every
+// spare core. The second place keeps a large memory from holding up the others.
+const mostLooks = 2
 
 // sessionWork is about what the smallest move costs all the nodes that take part in it.
 const sessionWork = 250 * time.Millisecond
@@ -54,7 +59,8 @@ type Mover struct {
 	looking *pace.Gate    // and before a copy ahead does, so that no move waits behind those
 	opening *pace.Gate    // before a move opens its session
 
-	sessions atomic.Int64 // open, or being opened
+	looks    *semaphore.Weighted // of mostLooks
+	sessions atomic.Int64        // open, or being opened
 
 	// inquiries bounds the moves that go ahead of the queue to learn what their receivers hold. Each keeps
 	// its session afterwards. Any others queue as first visits, and try again when they are next sized.
@@ -90,6 +96,7 @@ func NewMover(cfg move.Config, streams *session.Streams) *Mover {
 	return &Mover{
 		cfg: cfg, ctx: ctx, stop: stop, streams: streams, encoder: newEncoder(), early: make(chan struct{}, policy.EarlySessions),
 		sizing: pace.NewSteadyGate(sizingWork), looking: pace.NewSteadyGate(sizingWork), opening: pace.NewGate(sessionWork),
+		looks:     semaphore.NewWeighted(mostLooks),
 		inquiries: rate.NewLimiter(inquiriesEachSecond, inquiriesAtOnce),
 		desktops:  map[string]*desktop{}, origins: map[string]origin{},
 	}
