@@ -67,6 +67,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | Entry | Subject |
 |---|---|
 | [slow-disks](slow-disks.md) | Not waiting for one slow disk |
+| [bad-ports](bad-ports.md) | Moving desktops off a node whose port is slow or lossy |
 | [full-disk](full-disk.md) | Keeping a site manageable when its disks are full |
 | [site-recovery](site-recovery.md) | Restarting a ledger that has lost its quorum |
 | [lost-site](lost-site.md) | Bringing back a lost site's desktops |
