@@ -26,6 +26,8 @@ func lastServed(adopted []guest.Control) (last clock.Time) {
 func (n *node) noteAbsences(ctx context.Context) error {
 	ticker := time.NewTicker(awakeEvery)
 	defer ticker.Stop()
+	booster := pace.NewBooster(awakeEvery)
+	defer booster.Stop()
 	var awake clock.Time
 	var absent time.Duration
 	for {
@@ -35,6 +37,7 @@ func (n *node) noteAbsences(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		n.site.Do(func() {
+			booster.Awake()
 			now := clock.Now()
 			if awake != 0 {
 				absent = max(absent, now.Sub(awake))

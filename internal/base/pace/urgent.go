@@ -11,6 +11,9 @@ import (
 // urgentNice gives a thread nine times the weight of an ordinary one.
 const urgentNice = -10
 
+// usualNice is what the process was started with.
+var usualNice = nice()
+
 // urgent leaves half of the cores to desktops and to the control plane, however many moves are ending.
 var urgent = make(chan struct{}, max(runtime.NumCPU()/2, 1))
 
@@ -35,10 +38,9 @@ func Urgent() (end func()) {
 		return func() {}
 	}
 	runtime.LockOSThread()
-	usual := nice()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, min(usual, urgentNice))
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, min(usualNice, urgentNice))
 	return func() {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, usual)
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, usualNice)
 		runtime.UnlockOSThread()
 		<-urgent
 	}

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
@@ -131,7 +132,9 @@ func Spawn(dir, command string, spec any) (*os.Process, error) {
 		ExtraFiles:  []*os.File{listening},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
-	err = cmd.Start()
+	if err = cmd.Start(); err == nil {
+		pace.Disinherit(cmd.Process)
+	}
 	return cmd.Process, err
 }
 

@@ -148,6 +148,7 @@ func (s *supervisor) startDaemon() error {
 	}
 	cmd := exec.Command(s.machine.Command[0], s.machine.Command[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = s.machine.Env, os.Stderr, os.Stderr
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true} // as systemd starts it
 	start := cmd.Start
 	if s.machine.Braked {
 		start = func() error { return s.syncs.start(cmd.Start) }
