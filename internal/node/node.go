@@ -193,7 +193,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
 	g.Go(func() error {
-		return trimMemory(ctx, uint64(n.cfg.Memory), func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })
+		return trimMemory(ctx, func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })
 	})
 	if !n.cfg.NoPreload {
 		g.Go(func() error { return n.mail.receiver.Preload(ctx) })
