@@ -33,6 +33,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [link-scheduler](link-scheduler.md) | Ordering transfers, pacing them, and finding the link's real rate |
 | [crowded-day](crowded-day.md) | Whose bytes go first when the link is too small |
+| [late-moves](late-moves.md) | Where a crowded link's bytes still went to waste, and what relaying from a third site would gain |
 | [policy-rules](policy-rules.md) | Every rule and threshold of copying ahead, the schedule, the pause and following a user |
 | [users-on-the-uplink](users-on-the-uplink.md) | Sharing the link between moves and users' screens |
 | [day-simulator](day-simulator.md) | The simulator by which the policy was chosen, and where it misled |

@@ -57,7 +57,7 @@ I took that for a link with room. In fact the rule never fired: heavy users were
 At 1.5 times the load, the day on which the heavy users get their turn falls to 85%, because they all get it at once. Spreading those turns would be better, and is not done.
 I kept the fifth, the rarest that still fits in a week. That also leaves the fifth day, which the other figures measure, without such a turn, so `docs/performance.md` gives the week too.
 
-## What is still missed
+## What was still missed
 
-At 1.25 times the load the fifth day has 95.8% against a goal of 96, and with screens 91.1% against 92. I did not try serving a copy from another site's standby:
+[late-moves](late-moves.md) takes this up. At 1.25 times the load the fifth day has 95.8% against a goal of 96, and with screens 91.1% against 92. I did not try serving a copy from another site's standby:
 downtown's uplink is the bottleneck, and every copy into downtown crosses it whoever sends.

@@ -1,7 +1,7 @@
 # The policy's rules in full
 
 The manual gives an operator the outline of [how moves work](../docs/moves.md). This entry has every rule and threshold as they stood when that page was shortened, each with its reason.
-The constants are in `internal/policy/constants.go`. [crowded-day](crowded-day.md), [link-scheduler](link-scheduler.md), [last-delta](last-delta.md) and [second-copy](second-copy.md) say how they were chosen.
+The constants are in `internal/policy/constants.go`. [crowded-day](crowded-day.md), [late-moves](late-moves.md), [link-scheduler](link-scheduler.md), [last-delta](last-delta.md) and [second-copy](second-copy.md) say how they were chosen.
 
 ## Dense encoding
 
@@ -61,8 +61,11 @@ The first in line gets all that it can use, and the next gets what remains. The 
 A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 80% of the link, and treats the others as late.
 Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as a quarter of its size.
 
-A move that will be late anyway normally waits behind copying ahead, because that copying keeps other users on time. It goes before copying ahead in three cases:
+While waiting users' screens cross the link, each late move makes others late too. So the scheduler then first sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.
 
+A move that will be late anyway normally waits behind copying ahead, because that copying keeps other users on time. It goes before copying ahead in four cases:
+
+- It is the fetch of a layer that moves or boots are waiting for.
 - The link could carry it in ten seconds.
 - Sending its user's screen across the WAN for an hour would take more bytes than the move has left.
 - It has waited two hours. After four hours the oldest such move also takes a quarter of the link from moves that can be on time, so every move arrives in the end.
@@ -75,7 +78,7 @@ A move is short if the link could carry it in two seconds, and a refresh if it c
 While moves are under way, copying ahead leaves half of the link free for them. That changes when the useful refreshes that are waiting would take longer than a move's deadline, because idle time then makes somebody late.
 On such a crowded link, copying ahead takes all that moves leave, and up to eight short transfers always run side by side. While no move or user is on it, transfers are granted 95.7% of its rate in place of 94.5%, which leaves little more than their headers take.
 
-One node sends at most six transfers at once, and receives at most six. A waiting transfer holds no connection. It reports to the schedulers as seldom as every eight seconds, and they tell it when its turn is near.
+One node sends at most six transfers at once, and receives at most six. A busy node takes fewer, and each of those then gets more of the link. A waiting transfer holds no connection. It reports to the schedulers as seldom as every eight seconds, and they tell it when its turn is near.
 
 ## Users' traffic
 

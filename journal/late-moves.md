@@ -1,0 +1,113 @@
+# Where the late moves' bytes went
+
+## The problem
+
+The policy of [crowded-day](crowded-day.md) was two to five points under the bound on the day files, and real runs were lower still. I did not know whether that was the order of sending, or waste.
+
+## Method
+
+The commit "Put candidate policies behind environment variables" has most of the candidates, and `lab/day/diag.go`. That keeps one more standby of each desktop, to which nothing is ever sent.
+What it lacks at the request is the desktop's floor, so every byte can be put down to a cause. For real runs I logged each batch's bytes and each demand, in a build that was not committed.
+I searched on seeds 11 to 18. Three figures in a row are day-crowded, day-churned and day-lifelike, as means of four to eight seeds. One move is 0.3 or 0.4 points, and differences under 0.2 are noise.
+
+| The outward half of a simulated day, before | day-crowded | day-lifelike |
+|---|---|---|
+| The floor of all desktops, MB | 2,030 | 1,580 |
+| Sent twice, MB | 100 | 300 |
+| Copied ahead for desktops that were then late, MB | 65 | 56 |
+| The link's use in the evening, while copies waited | 73 to 89% | 71 to 92% |
+
+A schedule that knew the day would have chosen the same desktops, the cheapest. It would have sent nothing twice, and left no idle moment. So the order was right, and the loss was waste.
+No constant of the order was worth more than 0.4 points on all three files together.
+
+## Keeping the link full
+
+Three things left it idle in a rush. Copying ahead left half of it free whenever a move was under way, each cutover held at least an eighth, and a short queue of moves had only three lanes.
+
+| Change, each on top of the last | On time |
+|---|---|
+| None | 93.3, 81.2, 94.5 |
+| Leave an eighth free, and not half | 93.5, 81.6, 94.7 |
+| A cutover holds half of its lane, and a session counts for more | 93.6, 82.4, 95.2 |
+| Always eight lanes | 93.8, 83.3, 95.2 |
+
+Eight lanes took the second slowest regular of rush-hour.toml from 2.5 s to 5, against a goal of 3.75. So the free half and the three lanes stay, except while the useful copies ahead would take longer than a deadline.
+A real crowded workday used 97.6% of the link, so while nobody waits there, 95.7% of its rate is granted. That is worth 0.3, 0.6 and 0.3 points.
+
+The best figures of the whole search were false. Counting a flow as nearly done 300 ms early gave 94.3, 84.5 and 97.7, but several flows are then offered the same room, and the simulator lets them all send.
+I dropped it, and measured how much the final policy sends beyond the link's rate and a queue of 50 ms: at most 0.3% of a direction's bytes, and nothing in most runs.
+
+## Pages that recur
+
+A page may change twice by chance, so it took three changes to be believed, and a recurring page was sent three times or more. The sender knows something that a scan does not: whether a page went as a small difference or whole.
+One that has gone whole now loses its allowance. That took day-lifelike from 95.2 to 95.9, and the true-size day with recurring churn from 94.9 to 95.6.
+
+- My first estimate was a point higher. It left out that small writes to such a page now wait too, so I added that to the simulator before believing it.
+- The rule cost day-churned a point at first. A lab desktop has made one earlier trip, at an odd hour, and was expected to stay 14 hours longer than it did. So pages waited through an idle night.
+  The guess of 12 hours now counts as one more precedent, which gave the point back.
+- Bidding in turn for the doubtful pages, to use an idle link, gained nothing after that.
+
+## Fewer refreshes
+
+A session costs about 50 ms of CPU, and a night of day-lifelike had 7,500. Looking at desktops less often cost day-churned 0.6 to 3 points, since bids grow stale.
+A threshold that grows with the time left cost nothing, and a real night then had 4,500. Twice that threshold cost day-churned 0.7.
+
+A refresh's worth used to rise with its size without end, so that of two desktops of nearly the same cost, the staler went first. Both were then half served. It now stops rising at 1 MiB or a 512th of memory.
+That is about 0.15 points at true size, and at twice the commuters 0.7. Stopping at four times that size lost four points on day-lifelike.
+
+## Screens
+
+With screens, the true-size morning stood on a cliff: seeds gave 90.8 to 93.4. The whole rush at lab size fell from 98.2 to 92.
+Early first visits could be on time, and so went before the copies that regulars needed. Those regulars then waited, and their screens took the link.
+
+| Rule | True size, × 1.25 | The whole rush, at lab size |
+|---|---|---|
+| None | 92.1 | 91.5 |
+| Take what a move's screen has cost off its size | 91.7 | |
+| A move with a screen grows urgent more slowly | 93.5 | 92.5 |
+| That, and plan on 45% of the link | 94.5 | 94.7, but day-crowded with screens loses a point |
+| Before admitting a move, set aside an hour's rate for the copies of cheaper desktops | 94.4 | 97.6 |
+
+I kept the last. Without screens it gains 0.6 points at twice the commuters or the churn, and costs the whole rush one of its seven first visits. So it applies only while a waiting user has a screen.
+
+Urgency went from the cube of the time left to the square, a second sooner. The cube made regulars wait for first visits at true size. The square alone lost 0.2 points at the lab's 7 s.
+
+## Fairness
+
+Eleven true-size days with seed 11. Each late trip now counts for a little from the first, and the turn that a much dearer user needs comes after five to nine.
+
+| Weight of each late trip | × 1.25: late on one trip for five days | × 1.5: the fifth day, and the worst |
+|---|---|---|
+| 1 | 8 | 92.8, 90.4 |
+| **1.1** | 0 | 92.5, 90.3 |
+| 1.25 | 0 | 86.6, 86.6 |
+
+The worst day at 1.5 was 85% before. The price is that a heavy user there may now wait ten evenings for a turn, where it was six. With 1.25, all of them came level with ordinary users on the same day again.
+
+## What real runs added
+
+- A move took 600 ms from its last large batch to its pause, where the schedule allowed 200. Three of one morning's late moves had sent everything, and arrived after 7.0 to 7.1 s.
+- A long round priced the hot pages that it held back like the others. They are often the dear ones, so a move seemed nearly done and then doubled.
+- A busy node gets one or two sessions, and each still had an eighth of the link. There are now no more lanes than sessions.
+- With the cores full, a move of 2 MB rested for 3 s between two batches (`pacing.md`), or waited up to 6 s for its memory to be loaded. No order of sending mends that.
+
+## Serving a copy from a third site
+
+`experiments/relay/simulator.patch` gives a site that has no standby a third site's, at once and for nothing, which no real relay could beat. It changes none of the five files' figures.
+Every one of their moves has downtown at one end, and a first visit has no standby anywhere.
+
+It does win where people leave a crowded site for one that they have never been to. With 26 of the whole rush's staff going to an airport in the evening (`travellers.patch`), 96.1% became 98.2%.
+I did not build it. A keeper would have to send as a host does, and `prepare` covers a trip that is known beforehand.
+
+## Rules that change nothing
+
+The simulator gives the same shares without these, and I kept each for what it cannot show.
+
+| Rule | Why it stays |
+|---|---|
+| A stay's usual bytes count in a desktop's cost | Every simulated desktop changes at one rate all day, so its first hour foretells the rest. A real one's need not. |
+| A late move goes first if it is small, or its screen is dear | It shortens those users' waits, which the share on time does not count. |
+| A refresh is due at 8,192 pages, and the first looks come quickly | They save a move its reading and hashing, and the simulator has no cores. |
+| Refreshes have lanes up to four seconds, and moves up to two | A real stream starts more slowly than a simulated one (`link-scheduler.md`). |
+
+The least share for a cutover is gone.
