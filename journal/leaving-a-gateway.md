@@ -62,6 +62,6 @@ and not while the uplink holds it to under 270 kB/s. The second row shows that t
 At first any limit from the uplink switched that off. A run of the audit then had a wait of 442 ms, just after a move and during another desktop's cutover on the same link.
 That is when packets are likeliest to be lost, and also when users are limited, though to far more than they use. With a limit of 400 KiB/s the simulation gave the first row's figures again, and now gives the last's.
 
-In eleven logs of the lab from after the change, with 946 journeys of users, a client never changed gateway but for a journey or to reach its desktop's node. None of those runs was the whole rush.
+In eleven runs of the lab that were made for other purposes just after the change, with 946 journeys of users, a client never changed gateway but for a journey or to reach its desktop's node. None of those runs was the whole rush.
 
 Probes of a silent end now slow down to one in 400 ms, and no longer to one a second. At one a second, a single lost probe broke the promise to go on within a second.
