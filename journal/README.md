@@ -150,6 +150,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [lab-network](lab-network.md) | Shaping links without netem |
 | [lab-nodes](lab-nodes.md) | Killing, pausing and powering off a node |
+| [lab-cost](lab-cost.md) | Halving the CPU that stand-ins and the shaper take, and two checks that came back |
 | [lab-faults](lab-faults.md) | The first faults against real nodes |
 | [scenario-format](scenario-format.md) | Reading scenario files |
 | [trace-replay](trace-replay.md) | Replaying a recorded desktop |

@@ -106,7 +106,7 @@ The ledger first ignored a copy of an order that it had obeyed (762307e). Now [e
 Seed 2's four are not fixed. The virtual machine's move took 61 s, through a run of faults, and outlasted its watch. A move that had been shown as arrived was once shown in its cutover again. A user waited 566 ms.
 And a desktop stopped moving across a delayed `desktop stop`, which may only be a move that ended meanwhile.
 
-A second reader found that some of today's changes made the checks weaker. None can hide two owners, a lost write or a pause of over 500 ms.
+A second reader found that some of today's changes made the checks weaker. None can hide two owners, a lost write or a pause of over 500 ms. The first two have since been [restored](lab-cost.md).
 
 - The lab does not compare the disk across a move inside a site if the desktop writes at once.
 - On a small machine, fewer desktops get the fine heartbeat before their cutover. A stall can then read 200 ms short, and a user's wait 480 ms.
