@@ -58,7 +58,7 @@ The first in line gets all that it can use, and the next gets what remains. The 
 
 ## Deadlines
 
-A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 80% of the link, and treats the others as late.
+A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 90% of the link, and treats the others as late.
 Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as a quarter of its size.
 
 While waiting users' screens cross the link, each late move makes others late too. So the scheduler then first sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.

@@ -102,7 +102,7 @@ const (
 // The schedule.
 const (
 	// Moves are admitted as if they had this share of the link, since shorter ones will be requested meanwhile.
-	plannedShare = 0.8
+	plannedShare = 0.9
 
 	cutoverTime = 500 * time.Millisecond // from the end of a move's long rounds until it has arrived, on a busy link
 
