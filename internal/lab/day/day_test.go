@@ -41,12 +41,13 @@ func TestNoDaysOnTimeShareFalls(t *testing.T) {
 		floor float64
 	}{
 		{"day", Options{}, 97.3},
-		{"day-crowded", Options{}, 92.5},
-		{"day-churned", Options{}, 80},
-		{"day-lifelike", Options{}, 93.8},
+		{"day-crowded", Options{}, 93.5},
+		{"day-churned", Options{}, 82},
+		{"day-lifelike", Options{}, 95.1},
 		{"rush-hour", Options{}, 98.5},
-		{"day", Options{TrueSize: true, Commuters: 1.5}, 90.8},
-		{"day", Options{TrueSize: true, ScreenKbitS: 1000, WrongHints: 0.7, RecurringPercent: 25}, 91.5},
+		{"day", Options{TrueSize: true, Commuters: 1.5}, 91.3},
+		{"day", Options{TrueSize: true, ScreenKbitS: 1000, WrongHints: 0.7, RecurringPercent: 25}, 93},
+		{"whole-rush", Options{ScreenKbitS: 1000}, 96.5},
 	} {
 		t.Run(fmt.Sprint(c.name, c.o), func(t *testing.T) {
 			t.Parallel()
