@@ -36,5 +36,6 @@ The rules for a virtual machine's memory, for exports, for stalls and for doubt 
 |---|---|
 | A source showed the old epoch while its destination was cut off | The documented case of doubt, seen from the other side. The audit and the manual had only the source being cut off |
 | A ready desktop was refused | A node's disk had been filled, and it gave up the standby 14 ms after the request. The answer had been true, so a full disk now excuses this rule. One node's full disk does cost its site those standbys |
+| A ready desktop's move sent its whole memory | Its keeper had just been found short of CPU. The move then goes to another node, which does not fetch from that one, and had no copy yet. `desktop ready` now says no while such a keeper awaits its replacement. The site may also notice between the answer and the move, so the rule now waits for the alarm |
 | A drain's move vanished from a desktop's history | A drain's tries share one place there, which the audit did not know |
 | A user waited 442 ms, which is within the limit | A hole in [the new repeats](leaving-a-gateway.md), now closed |

@@ -138,6 +138,19 @@ func TestADesktopThatArrivesOnTwoReplicasGoesOnFillingTheSameThird(t *testing.T)
 	require.Equal(t, d.Copies(), f.Desktop("ann").Copies())
 }
 
+func TestAKeeperThatAMoveWouldPassOverIsAnObstacleUntilItIsReplaced(t *testing.T) {
+	f := keeping(t, 3)
+	keeper := f.Desktop("ann").Host.Node
+	obstacleWith := func(cause Cause) error {
+		require.NoError(t, f.commit(f.batch(keeper, SetAilment{Ailment{Cause: cause}}))[0])
+		return f.Obstacle(f.Desktop("ann"), time.Time{})
+	}
+	require.NoError(t, obstacleWith(SlowDisk), "it still hands its copy over")
+	require.ErrorContains(t, obstacleWith(Starved), "its keeper "+string(keeper)+" is short of processor time")
+	f.do(keepAnn)
+	require.NoError(t, obstacleWith(Starved))
+}
+
 func TestAStandbyLeavesAnAilingKeeperOnlyForANodeThatHasIt(t *testing.T) {
 	f := keeping(t, 6)
 	holders := f.Desktop("ann").Copies()

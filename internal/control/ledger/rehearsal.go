@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,7 +31,11 @@ func (s *State) Obstacle(d *Desktop, now time.Time) error {
 	if err := cmp.Or(s.Pause.Err(s.Site), s.Receives(WholeSite)); err != nil || d.Presence != Away || d.Attempt != nil || d.Spec.MemoryBytes == 0 {
 		return err
 	}
-	_, err := s.Rehearse(Keep{Sighting: d.Sighting(), Spec: d.Spec, Worth: Coming}, now)
+	chosen, err := s.Rehearse(Keep{Sighting: d.Sighting(), Spec: d.Spec, Worth: Coming}, now)
+	// The next keeper does not fetch from this one, so its own copy of the memory, which may be much older, is what counts.
+	if keeper := d.Host.Node; err == nil && chosen != keeper && s.Ailing(keeper) && !s.Nodes[keeper].Ailment.OfDisk() {
+		return fmt.Errorf("its keeper %s %s, and has yet to be replaced", keeper, Causes[s.Nodes[keeper].Ailment.Cause])
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ func mayOutdate(f history.Fault, trip history.Trip) bool {
 		return false
 	case f.Kind == history.DiskFull: // its node gives up one standby after another
 		return f.Widen(lead).Meets(trip.Span)
+	case f.Kind.Sickens() && f.Touches(trip.Site) && trip.Meets(history.Span{From: f.From, To: cmp.Or(f.Noticed, f.To+lead)}):
+		return true // the site changes its keepers when it notices
 	}
 	return history.Span{From: f.From, To: f.From + lead}.Meets(trip.Span) || trip.Holds(f.To) && !f.Kind.ExcusesNothing()
 }
