@@ -28,12 +28,12 @@ func habitOf(name string, s *standby, leaves time.Duration) (habit, error) {
 	case "last":
 		s.noDiskSplices = true
 		return lastRelease(s), nil
-	case "idle", "crowded":
-		return product(s, leaves, name == "idle"), nil
+	case "idle", "crowded", "hinted":
+		return product(s, policy.Prospect{Chance: 1, Leaves: epoch.Add(leaves), UsualStay: leaves, Announced: name == "hinted"}, name != "crowded"), nil
 	}
 	every, err := time.ParseDuration(name)
 	if err != nil || every <= 0 {
-		return nil, fmt.Errorf("%q is not never, last, idle, crowded or a time between refreshes", name)
+		return nil, fmt.Errorf("%q is not never, last, idle, crowded, hinted or a time between refreshes", name)
 	}
 	return func(at time.Duration) []refresh {
 		if at%every != 0 {
@@ -103,10 +103,9 @@ func lastRelease(s *standby) habit {
 }
 
 // product follows the policy, on a link that has idle time or on one that gives a refresh only its turn.
-func product(s *standby, leaves time.Duration, idle bool) habit {
+func product(s *standby, prospect policy.Prospect, idle bool) habit {
 	w, checkpoints := watch(s), policy.NewCheckpoints(epoch, true)
 	r := policy.Refresh{Memory: int64(len(s.held[codec.Memory])) * page.Size}
-	prospect := policy.Prospect{Chance: 1, Leaves: epoch.Add(leaves), UsualStay: leaves}
 	r.Look(epoch, prospect)
 	return func(at time.Duration) (rounds []refresh) {
 		now := epoch.Add(at)
@@ -125,7 +124,7 @@ func product(s *standby, leaves time.Duration, idle bool) habit {
 		var todo pages
 		if bid, due := r.Bid(lack); due {
 			todo, _ = w.choose(lacking, func(w policy.Warmth) bool { return r.TierOfReused(w) <= bid.Through })
-			if rounds = []refresh{{todo, codec.Good}}; policy.HasTime(bid.Need.Bytes, min(leaves-at, at), 1) {
+			if rounds = []refresh{{todo, codec.Good}}; policy.HasTime(bid.Need.Bytes, min(prospect.Leaves.Sub(now), at), 1) {
 				rounds[0].most = codec.Dense
 			}
 			w.noteWhole(todo)

@@ -3,8 +3,8 @@
 //	go run ./experiments/refresh -trace DIR -to 2h -habits never,last,idle -levels good,dense
 //
 // A habit says what is copied ahead: "never" nothing, a time such as 10m all that has changed, "last" what the last release would,
-// and "idle" and "crowded" what the policy does on such a link. The level is the highest for that. The move is always at Good.
-// Sizes are in MB. It needs about 10 GB of memory.
+// "idle" and "crowded" what the policy does for a commuter on such a link, and "hinted" what it does after an operator's hint.
+// The level is the highest for copying ahead, and the move is always at Good. Sizes are in MB. It needs about 10 GB of memory.
 package main
 
 import (
