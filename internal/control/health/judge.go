@@ -19,6 +19,12 @@ type Vitals struct {
 	Space     ledger.Space
 }
 
+// onWire returns the round trip without the time that a ping and its answer may have waited for this node's cores.
+func (v Vitals) onWire() time.Duration { return max(v.RoundTrip-wakeupsInPing*v.Late, 0) }
+
+// wakeupsInPing counts the goroutines of one node that a ping and its answer pass through.
+const wakeupsInPing = 4
+
 // The readings that a node may have whatever its partners' are.
 const (
 	slowSync      = 80 * time.Millisecond
@@ -62,7 +68,7 @@ var signs = [...]sign{
 	timeSign(ledger.Starved, lateTimer, "its timers are %v late", func(v Vitals) time.Duration { return v.Late }),
 	timeSign(ledger.SlowDisk, slowSync, "a sync takes %v or more", func(v Vitals) time.Duration { return v.Sync }),
 	{ledger.Lossy, func(v Vitals) float64 { return float64(v.Gaps) / mostGaps }, func(v Vitals) string { return fmt.Sprintf("%.0f%% or more of its pings are lost", 100*v.Loss) }},
-	timeSign(ledger.Delayed, longRoundTrip, "a round trip in its site takes %v", func(v Vitals) time.Duration { return v.RoundTrip }),
+	timeSign(ledger.Delayed, longRoundTrip, "a round trip in its site takes %v", Vitals.onWire),
 	{ledger.FullDisk, fullness, func(Vitals) string { return "its desktops' writes are held back" }},
 }
 
@@ -118,7 +124,11 @@ func (j *judge) weigh(now clock.Time, mine Vitals, partners []Vitals) ledger.Ail
 			theirs = append(theirs, s.reading(v))
 		}
 		reading := s.reading(mine)
-		j.own[i].add(reading > 1 && len(theirs) > 0 && reading > times*quantile(theirs, 0.5))
+		least := 1.0
+		if s.cause == ledger.Starved { // in a rush every node takes its turn at being a little late, and moving its work would add to the load
+			least = severe
+		}
+		j.own[i].add(reading > least && len(theirs) > 0 && reading > times*quantile(theirs, 0.5))
 		j.shared[i].add(reading > severe && !j.own[i].now())
 	}
 	switch {

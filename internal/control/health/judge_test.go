@@ -54,6 +54,14 @@ func TestANodeThatStandsOutNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestABusyMomentIsNoAilment(t *testing.T) {
+	var b bench
+	busy := with(func(v *Vitals) { v.Late, v.RoundTrip = 45*time.Millisecond, 85*time.Millisecond })
+	require.Zero(t, b.hold(time.Minute, busy, well, well))
+	busy.Late, busy.RoundTrip = 10*time.Millisecond, 160*time.Millisecond
+	require.Equal(t, ledger.Delayed, b.hold(2*time.Second, busy, well, well).Cause, "but it hides no slow port")
+}
+
 func TestAPortThatIsBothSlowAndLossyCountsAsSlow(t *testing.T) {
 	var b bench
 	lossy := with(func(v *Vitals) { v.Loss, v.Gaps = 0.3, 8 })

@@ -44,6 +44,9 @@ func (a Ailment) Describe() string { return Causes[a.Cause] + ": " + a.Reading }
 // OfDisk reports whether the node's port and processor are sound, so that it can hand over what it has.
 func (a Ailment) OfDisk() bool { return a.Cause == SlowDisk || a.Cause == FullDisk }
 
+// OfPort reports whether the node's packets are lost or late.
+func (a Ailment) OfPort() bool { return a.Cause == Lossy || a.Cause == Delayed }
+
 // Ailing reports whether a node runs so much worse than the others that it is the last to be given anything.
 func (s *State) Ailing(node cluster.Node) bool {
 	a := s.Nodes[node].Ailment

@@ -42,7 +42,7 @@ type plan struct {
 func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 	speaks := func(n cluster.Node) bool { return s.Nodes[n].Version >= ledger.MendsSince }
 	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up && speaks(n) }
-	slow := func(n cluster.Node) bool { return s.Ailing(n) && !s.Nodes[n].Ailment.OfDisk() } // the WAN is likely quicker
+	slow := func(n cluster.Node) bool { return s.Ailing(n) && s.Nodes[n].Ailment.OfPort() } // the WAN is likely quicker
 	m := d.Pending()
 	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self), slowPort: s.SlowPort(self)}
 	if up(d.Host.Node) {
