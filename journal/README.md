@@ -47,6 +47,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [last-delta](last-delta.md) | Sending the last changes over a lossy link in time |
 | [datagram-parity](datagram-parity.md) | How much error correction they need |
 | [freeze-cpu](freeze-cpu.md) | What each page costs inside the freeze |
+| [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 
 ## Ownership and the control plane

@@ -60,6 +60,7 @@ The first in line gets all that it can use, and the next gets what remains. The 
 
 A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 90% of the link, and treats the others as late.
 Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as a quarter of its size.
+A new move counts as larger by what the link carries in about a second, which fades over its first 4 s. So it does not interrupt a move that is nearly as small.
 
 While waiting users' screens cross the link, each late move makes others late too. So the scheduler then first sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.
 
@@ -106,7 +107,7 @@ until its grant could carry the rest in one round trip, or the rounds stop shrin
 The host then waits for a good moment to pause the desktop. That is when sprints have stopped shrinking, and queues and remaining work would add under 15 ms to the path's shortest round trip.
 The limit rises to 35 ms over the first 160 ms of waiting, and then by 31 ms each second. If no such moment comes in 1.5 s, the attempt closes without a pause, and another follows.
 The sprints go on between the first few attempts, so that the desktop's changes do not pile up again.
-A desktop that changes faster than two thirds of the link's rate leaves no room for error correction, so it is paused after an ordinary round instead.
+A desktop that changes faster than two thirds of the link's rate leaves no room for error correction, so it is paused after an ordinary round instead. If that was one burst, sprints begin again.
 
 Error correction repairs a run of about 20 lost packets in a sprint, and the receiver asks again for a sprint that loses more. The last delta can survive an outage of 10 ms.
 Inside a site, sprints and the last delta go over TCP.
