@@ -57,6 +57,11 @@ The factor let a move of 1.3 GB hold up one of 60 MB, which a test of the order 
 ## What is left
 
 Most freezes over 220 ms meet a full queue on the link, which adds 45 ms to the last delta and as much to RELEASE. The other tenant's 15 Mbit/s are found only by that queue.
+I blamed a move's first sprint, which goes at the link's full rate before other flows have made way. The commit "Pace a move's first sprints at its grant" tried that, and was taken back.
+In whole runs of seed 11, 5 and 18 freezes on A and B were over 200 ms with it, and 6 and 17 without.
+
+On the slower machine the rest of the tail is browsers that pause with 3,000 pages, which take 50 to 75 ms to scan and encode. They have waited 2 s for a better moment by then, and their moves have no more time to spare.
+
 Four pauses in 720 were abandoned at 250 ms. In the three that I read, the last delta was applied 230 to 250 ms after it left. I suspect a lost sprint whose repair was lost too, but none came while I logged that.
 
 ## The other scenarios

@@ -139,15 +139,6 @@ func (m *Move) sprint(now time.Time, prepared bool, waited time.Duration) Action
 	return SendSprint
 }
 
-// SprintRate returns the rate at which to send a sprint or the last delta. That is the link's, once the run's first sprint has been
-// answered. Until then the other flows have not made way, and a large sprint on top of them would fill the queue for every cutover.
-func (m *Move) SprintRate() int64 {
-	if m.phase == Sprinting && !m.Answered {
-		return max(m.Link.Rate, m.Link.Capacity/leastLanes)
-	}
-	return m.Link.Capacity
-}
-
 // Sprinted returns when to scan for the next sprint. The last took busy to encode, and will have left by gone.
 func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
 	next := gone.Add(-busy) // so that the next is encoded as this one leaves

@@ -133,16 +133,3 @@ func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
 		}
 	})
 }
-
-func TestSprintsKeepToTheGrantUntilOneIsAnswered(t *testing.T) {
-	s := &script{t: t, now: morning}
-	require.Equal(t, OpenAttempt, s.step(mib/8, false, false))
-	require.Equal(t, SendSprint, s.step(mib/8, false, false))
-	s.Link.Rate = s.Link.Capacity / 2
-	require.Equal(t, s.Link.Rate, s.SprintRate())
-	s.Link.Rate = s.Link.Capacity / 16
-	require.Equal(t, s.Link.Capacity/leastLanes, s.SprintRate())
-	require.Equal(t, SendSprint, s.step(mib/8, false, true))
-	s.Link.Rate = s.Link.Capacity / 2
-	require.Equal(t, s.Link.Capacity, s.SprintRate())
-}

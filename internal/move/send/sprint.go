@@ -1,7 +1,6 @@
 package send
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -124,7 +123,7 @@ func (m *migration) dispatch(st protocol.Step, pages int) error {
 	if err != nil {
 		return err
 	}
-	payload, rate := wire.Append(nil, protocol.Express{Desktop: s.source.Record.Name, Session: t.id, Step: st}), cmp.Or(m.policy.SprintRate(), t.capacity())
+	payload, rate := wire.Append(nil, protocol.Express{Desktop: s.source.Record.Name, Session: t.id, Step: st}), t.capacity()
 	send := func(spare bool) {
 		if err := s.mover.cfg.Express(live, to, payload, wan.Pacing{Rate: int(rate), Spare: spare}); err != nil && live.Err() == nil {
 			s.log.Warn("cannot send datagrams", "error", err)
