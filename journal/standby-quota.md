@@ -31,6 +31,8 @@ When the ledger refuses one for disk, the receiver asks the site's nodes what th
 - **Two standbys went where one would have done.** One node has the site give up a standby. A second node, just as full, then sees it gone from the ledger while its files are still on the disk, and picks the next.
   A standby must now be in excess at two checks in a row, and a node counts the files of what it has just evicted as free. The test failed once in three runs before that. I inferred the cause, and did not trace it.
 - **The test of a displacing move passed with that code removed.** A sender counts a quarter of a desktop's memory, and the test's desktop fitted anyway. With a larger one the move is refused without the code.
+- **One full node cost its site every standby.** The audit filled one disk of a three-node site for 3 s, and that node gave up eight standbys in 1.1 s. No peer could take them, since all three held them already.
+  A node whose disk would be too full even without standbys now gives up none while their other two holders have room. Dropping only its own replica was the other choice, but the ledger would give it the replica back at once.
 
 ## What a standby takes
 
