@@ -78,13 +78,10 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a move changes after its end", func(r R) { r.Commands[1].Move.State = Skipped }, []Rule{Requests}},
 		{"a move is made twice", func(r R) { r.Commands[0].Move.Requested = date(8000) }, []Rule{Requests}},
 		{"a move is forgotten", func(r R) { r.shown().Moves = nil }, []Rule{Requests}},
-		{"a drain's next try takes the place of its last", func(r R) {
-			r.fault(Drain, "b/1", 50_000, 59_500)
-			first, again := r.Commands[2], r.Commands[2]
-			first.Shown = &Shown{Epoch: 2, Moves: []Move{r.shown().Moves[0], {ID: "drain-1", From: "b", Requested: date(55_000)}}}
-			r.shown().Moves = append(r.shown().Moves, Move{ID: "drain-2", From: "b", State: Cancelled, Requested: date(57_000), Ended: date(58_000)})
-			r.Commands = append(r.Commands[:2], first, again)
-		}, nil},
+		{"a drain's next try takes the place of its last", func(r R) { r.retryDrain(Cancelled) }, nil},
+		{"a drain's next try hides that its last failed", func(r R) { r.retryDrain(Failed) }, []Rule{Outcomes}},
+		{"a source in doubt takes an arrival back", func(r R) { r.repeatInDoubt("MOVE_STATE_CUTOVER") }, nil},
+		{"a source in doubt calls an arrival a failure", func(r R) { r.repeatInDoubt(Failed) }, []Rule{Requests}},
 		{"an ID is taken again", func(r R) { r.command(Reuse, 0, "") }, []Rule{Requests}},
 		{"an ID is not taken again", func(r R) { r.command(Reuse, ExitRefused, "in use") }, nil},
 		{"a cancelled move arrives", func(r R) { r.command(Cancel, 0, "") }, []Rule{Requests}},
@@ -108,6 +105,7 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a ready standby was lost before the answer", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Wipe, "b/2", 5000, 6000) }, []Rule{Ready}},
 		{"a ready standby's keeper is then found sick", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.sicken("b/2"); r.Faults[0].Noticed = 9500 * ms }, nil},
 		{"a ready standby's keeper was known to be sick", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Starve, "b/2", 5000, 15_000); r.Faults[0].Noticed = 7000 * ms }, []Rule{Ready}},
+		{"a ready standby was given up for a full disk", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(DiskFull, "b/2", 5000, 15_000) }, []Rule{Ready}},
 		{"a ready desktop is refused", func(r R) { r.Trips[0].Move.State = Refused }, []Rule{Ready}},
 		{"a ready desktop waits out a pause", func(r R) { r.fault(PauseMoves, "b", 1000, 20_000); r.Trips[0].To = 21_000 * ms }, []Rule{Ready}},
 

@@ -138,6 +138,25 @@ func (r *record) doubt(saysSo bool) {
 		history.Sighting{Span: span(12_000, 13_000), Desktop: "d", State: history.Held, Site: "a", Host: "a/1", Epoch: 1, InDoubt: saysSo})
 }
 
+// repeatInDoubt has the source, which is cut off, answer a repeat of the request after the move has been seen to arrive.
+func (r *record) repeatInDoubt(state string) {
+	r.fault(history.IsolateSite, "a", 10_200, 15_000)
+	m := *r.Commands[0].Move
+	m.State, m.InDoubt = state, true
+	r.command(history.Repeat, 0, "")
+	r.Commands[2].Span, r.Commands[2].Move = span(12_000, 13_000), &m
+}
+
+// retryDrain has a drain's move end in a state, and then give its place in the history to the next try.
+func (r *record) retryDrain(state string) {
+	r.fault(history.Drain, "b/1", 50_000, 59_500)
+	first, again := r.Commands[2], r.Commands[2]
+	try := history.Move{ID: "drain-1", From: "b", State: state, Requested: date(55_000), Ended: date(56_000)}
+	first.Shown = &history.Shown{Epoch: 2, Moves: []history.Move{r.shown().Moves[0], try}}
+	r.shown().Moves = append(r.shown().Moves, history.Move{ID: "drain-2", From: "b", State: history.Cancelled, Requested: date(57_000), Ended: date(58_000)})
+	r.Commands = append(r.Commands[:2], first, again)
+}
+
 func (r *record) dropChecksums() {
 	r.move(func(m *history.Move) { m.Source, m.Destination = history.Sums{}, history.Sums{} })
 }

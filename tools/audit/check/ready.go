@@ -47,8 +47,6 @@ func mayOutdate(f history.Fault, trip history.Trip) bool {
 	switch {
 	case !f.Touches(trip.Site) && !f.Touches(trip.Move.From) && trip.Move.From != "":
 		return false
-	case f.Kind == history.DiskFull: // its node gives up one standby after another
-		return f.Widen(lead).Meets(trip.Span)
 	case f.Kind.Sickens() && f.Touches(trip.Site) && trip.Meets(history.Span{From: f.From, To: cmp.Or(f.Noticed, f.To+lead)}):
 		return true // the site changes its keepers when it notices
 	}

@@ -108,20 +108,22 @@ func (t *trial) adoptDrain(m history.Move) {
 	t.requests = slices.Insert(t.requests, later, drain)
 }
 
-// forgetRetried drops a drain's move whose place in the history the drain's next try has taken.
+// forgetRetried drops a drain's move whose place in the history the drain's next try has taken. A refusal of it is still judged.
 func (t *trial) forgetRetried(shown []history.Move) {
 	lists := func(r *request) bool {
 		return slices.ContainsFunc(shown, func(m history.Move) bool { return m.ID == r.ID })
 	}
 	for i := len(t.requests) - 2; i >= max(len(t.requests)-len(shown)-1, 0); i-- {
 		if r, next := t.requests[i], t.requests[i+1]; r.Drains() && r.State != history.Arrived && !lists(r) && next.Drains() && lists(next) {
-			t.requests = slices.Delete(t.requests, i, i+1)
+			if t.requests = slices.Delete(t.requests, i, i+1); r.State == history.Refused || r.State == history.Failed {
+				t.refusal(r)
+			}
 		}
 	}
 }
 
 func (t *trial) hear(r *request, m history.Move, at history.Instant) {
-	if r.State == history.Arrived && m.InDoubt && t.inDoubtAt(m.From, history.Span{From: at, To: at}) {
+	if r.State == history.Arrived && !m.Over() && m.InDoubt && t.inDoubtAt(m.From, history.Span{From: at, To: at}) {
 		return
 	}
 	old := r.Move
