@@ -8,10 +8,10 @@ import (
 )
 
 // A pool's pages are told apart by how many scans have seen them change: none, one, and so on, with all the rest in the last level.
-// The same levels follow again, for the pages that have been copied ahead whole since they first changed.
+// The same levels follow again, for the pages that have been sent whole since they first changed.
 const levels, histories = 5, 2 * 5
 
-type byLevel [histories]float64 // bytes
+type byHistory [histories]float64 // bytes
 
 // A pool is pages that change alike, each at random. Its size is what they take on the link when all are lacking.
 type pool struct {
@@ -28,7 +28,7 @@ type pool struct {
 	spread, born float64
 	until        clock.Time
 
-	bytes   byLevel
+	bytes   byHistory
 	changes float64 // that scans have seen, on average
 }
 
@@ -42,12 +42,12 @@ type state struct {
 // A replica is what one site holds.
 type replica struct {
 	site  *site
-	still float64   // bytes that it lacks of what does not change, such as all of a first visit
-	holds []byLevel // of each pool
+	still float64     // bytes that it lacks of what does not change, such as all of a first visit
+	holds []byHistory // of each pool
 }
 
 func (s *state) add(p pool) int {
-	p.bytes = byLevel{p.size}
+	p.bytes = byHistory{p.size}
 	s.pools = append(s.pools, p)
 	for _, r := range s.copies {
 		r.holds = append(r.holds, p.bytes)
@@ -91,7 +91,7 @@ func (s *state) change(i int, first, replaced, touched float64) {
 	}
 }
 
-func (b *byLevel) rise(first, rest float64) {
+func (b *byHistory) rise(first, rest float64) {
 	for k := levels - 2; k > 0; k-- {
 		b.shift(k, k+1, b[k]*rest)
 		b.shift(levels+k, levels+k+1, b[levels+k]*rest)
@@ -99,17 +99,17 @@ func (b *byLevel) rise(first, rest float64) {
 	b.shift(0, 1, b[0]*first)
 }
 
-func (b *byLevel) shift(from, to int, bytes float64) { b[from], b[to] = b[from]-bytes, b[to]+bytes }
+func (b *byHistory) shift(from, to int, bytes float64) { b[from], b[to] = b[from]-bytes, b[to]+bytes }
 
 // rewrite takes a share of the pages that have not been sent whole to have changed, and to have been sent so.
-func (b *byLevel) rewrite(share float64) {
+func (b *byHistory) rewrite(share float64) {
 	for k := range levels {
 		b.shift(k, levels+min(k+1, levels-1), b[k]*share)
 	}
 }
 
-func (b *byLevel) sum() float64    { return sum(b[:]) }
-func (b *byLevel) unsent() float64 { return sum(b[:levels]) }
+func (b *byHistory) sum() float64    { return sum(b[:]) }
+func (b *byHistory) unsent() float64 { return sum(b[:levels]) }
 
 func sum(amounts []float64) (bytes float64) {
 	for _, n := range amounts {
@@ -122,9 +122,9 @@ func sum(amounts []float64) (bytes float64) {
 func (s *state) forget() {
 	for i := range s.pools {
 		p := &s.pools[i]
-		p.bytes, p.changes = byLevel{p.size}, 0
+		p.bytes, p.changes = byHistory{p.size}, 0
 		for _, r := range s.copies {
-			r.holds[i] = byLevel{r.holds[i].sum()}
+			r.holds[i] = byHistory{r.holds[i].sum()}
 		}
 	}
 }
@@ -191,24 +191,29 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 	share := min(bytes/lacking, 1)
 	r.still *= 1 - share
 	for i := range s.pools {
-		p, held := &s.pools[i], &r.holds[i]
-		unsent, rewritten := p.bytes.unsent(), 0.0
-		for k := histories - 1; k >= 0; k-- {
-			if !c.has(i, k) {
-				continue
-			}
-			sent := share * max(p.bytes[k]-held[k], 0)
-			if held[k] += sent; p.whole && k > 0 && k < levels {
-				p.bytes.shift(k, levels+k, sent)
-				held.shift(k, levels+k, sent)
-				rewritten += sent
-			}
+		s.deliverPool(r, c, i, share)
+	}
+}
+
+// deliverPool gives a copy a share of what it lacks of one pool's choice, and notes which pages that sends whole.
+func (s *state) deliverPool(r *replica, c choice, i int, share float64) {
+	p, held := &s.pools[i], &r.holds[i]
+	unsent, rewritten := p.bytes.unsent(), 0.0
+	for k := histories - 1; k >= 0; k-- {
+		if !c.has(i, k) {
+			continue
 		}
-		if p.alike != 0 && rewritten > 0 {
-			s.pools[p.alike].bytes.rewrite(rewritten / unsent)
-			for _, r := range s.copies {
-				r.holds[p.alike].rewrite(rewritten / unsent)
-			}
+		sent := share * max(p.bytes[k]-held[k], 0)
+		if held[k] += sent; p.whole && k > 0 && k < levels {
+			p.bytes.shift(k, levels+k, sent)
+			held.shift(k, levels+k, sent)
+			rewritten += sent
+		}
+	}
+	if p.alike != 0 && rewritten > 0 {
+		s.pools[p.alike].bytes.rewrite(rewritten / unsent)
+		for _, other := range s.copies {
+			other.holds[p.alike].rewrite(rewritten / unsent)
 		}
 	}
 }
