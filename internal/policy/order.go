@@ -67,9 +67,9 @@ func compareDue(a, b *entry) int {
 }
 
 // affordable ranks as late the moves that could be on time only at the cost of copies ahead that do more for each byte, and returns the others.
-// That matters only while waiting users have screens: each move that those copies fail then takes more of the link, and makes others late too.
+// Such a move makes several others late, and their users' screens then take more of the link.
 func (s *Schedule) affordable(moves []*entry, uplink Uplink, rate int64) []*entry {
-	if !slices.ContainsFunc(moves, func(e *entry) bool { return e.Screen > 0 }) {
+	if len(moves) == 0 {
 		return moves
 	}
 	useful, before := s.useful(), []int64{0}
@@ -100,7 +100,7 @@ func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	for _, e := range moves {
 		left := max(e.slack(uplink)-urgentBefore, 0).Seconds() / uplink.OnTime.Seconds()
 		handicap := carried(rate, max(uplink.Scale.Clock(newFor)-e.waited, 0)/newPart)
-		e.rank = rank{timely, float64(e.Bytes+handicap) * max(left*left, 1/mostUrgency)}
+		e.rank = rank{timely, float64(e.Bytes+handicap) * max(left*left*left, 1/mostUrgency)}
 		heap.Push(&kept, e)
 		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
 			largest := heap.Pop(&kept).(*entry)

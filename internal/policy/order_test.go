@@ -56,11 +56,9 @@ func TestAScreenMakesALateMoveWorthFinishing(t *testing.T) {
 	require.EqualValues(t, 0, first(t, move, useful))
 }
 
-func TestWhileUsersHaveScreensAFirstVisitLeavesRoomForCheaperDesktopsCopies(t *testing.T) {
+func TestAFirstVisitLeavesRoomForCheaperDesktopsCopies(t *testing.T) {
 	visit, copies := waiting(0, firstVisit, time.Minute), demand(1, AheadClass, 25000*mib)
 	copies.Worth = 1.0 / 200
-	require.EqualValues(t, 0, first(t, visit, copies))
-	visit.Screen = Mbit
 	require.EqualValues(t, 1, first(t, visit, copies))
 	copies.Worth = 1.0 / 5000
 	require.EqualValues(t, 0, first(t, visit, copies), "their desktops cost more")
