@@ -101,6 +101,7 @@ type Sums struct{ Memory, Disk string }
 type Shown struct {
 	State, Site, Host, User string
 	Epoch                   uint64    `json:",string"`
+	Memory                  uint64    `json:"memory_bytes,string"`
 	Pin                     *struct{} `json:",omitempty"`
 	Moves                   []Move    `json:",omitempty"`
 	Stalls                  []Stall   `json:",omitempty"`

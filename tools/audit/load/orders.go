@@ -31,6 +31,8 @@ var races = map[string][]race{
 		{"desktop delete NAME", "desktop restore NAME", "desktop restore NAME; desktop delete NAME"},
 		{"", "desktop assign NAME --user former", "desktop assign NAME --user NAME"},
 		{"", "desktop pin NAME", "desktop unpin NAME"},
+		{"desktop pin NAME", "desktop unpin NAME", "desktop pin NAME"},
+		{"desktop stop NAME", "desktop set NAME --memory 2MiB", "desktop set NAME --memory 1MiB"},
 		{"", "move NAME ONE", "move NAME OTHER"},
 	},
 	remade: {
@@ -84,7 +86,8 @@ func (d *desktop) describe(ctx context.Context) string {
 		return err.Error()
 	}
 	moving := slices.ContainsFunc(shown.Moves, func(m history.Move) bool { return !m.Over() && !m.Drains() })
-	return fmt.Sprintf("at %s, stopped=%t, moving=%t, pinned=%t, of %s", shown.Site, shown.State == history.Stopped, moving, shown.Pin != nil, shown.User)
+	return fmt.Sprintf("at %s with %d bytes, stopped=%t, moving=%t, pinned=%t, of %s",
+		shown.Site, shown.Memory, shown.State == history.Stopped, moving, shown.Pin != nil, shown.User)
 }
 
 // settle makes the desktop run, whatever the last race left of it. It returns nil if that cannot be done.
