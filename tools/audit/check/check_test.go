@@ -104,7 +104,11 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a ready standby is lost after the answer", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Wipe, "b/2", 9000, 9500) }, nil},
 		{"a ready standby was lost before the answer", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Wipe, "b/2", 5000, 6000) }, []Rule{Ready}},
 		{"a ready standby's keeper is then found sick", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.sicken("b/2"); r.Faults[0].Noticed = 9500 * ms }, nil},
-		{"a ready standby's keeper was known to be sick", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(Starve, "b/2", 5000, 15_000); r.Faults[0].Noticed = 7000 * ms }, []Rule{Ready}},
+		{"a ready standby's keeper was known to be sick", func(r R) {
+			r.Trips[0].Move.Sent = 1 << 20
+			r.fault(Starve, "b/2", 5000, 15_000)
+			r.Faults[0].Noticed = 7000 * ms
+		}, []Rule{Ready}},
 		{"a ready standby was given up for a full disk", func(r R) { r.Trips[0].Move.Sent = 1 << 20; r.fault(DiskFull, "b/2", 5000, 15_000) }, []Rule{Ready}},
 		{"a ready desktop is refused", func(r R) { r.Trips[0].Move.State = Refused }, []Rule{Ready}},
 		{"a ready desktop waits out a pause", func(r R) { r.fault(PauseMoves, "b", 1000, 20_000); r.Trips[0].To = 21_000 * ms }, []Rule{Ready}},
