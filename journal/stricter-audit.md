@@ -38,4 +38,22 @@ The rules for a virtual machine's memory, for exports, for stalls and for doubt 
 | A ready desktop was refused | A node's disk had been filled, and it gave up the standby 14 ms after the request. The answer had been true, so a full disk now excuses this rule. One node's full disk does cost its site those standbys |
 | A ready desktop's move sent its whole memory | Its keeper had just been found short of CPU. The move then goes to another node, which does not fetch from that one, and had no copy yet. `desktop ready` now says no while such a keeper awaits its replacement. The site may also notice between the answer and the move, so the rule now waits for the alarm |
 | A drain's move vanished from a desktop's history | A drain's tries share one place there, which the audit did not know |
+| Two moves reported freezes of 80 ms, within stops of 3.8 s | Their source had been paused, and the cutovers came as it regained its lease. The logs have the stalls apart. The audit allowed for that only at the destination |
 | A user waited 442 ms, which is within the limit | A hole in [the new repeats](leaving-a-gateway.md), now closed |
+
+## Runs
+
+These are the whole runs after orders were bound, as they were judged at the time. All but seed 9 had a virtual machine of eight cores to themselves. Seed 5 had no mixed stage.
+The last column is the longest that a user waited beyond the usual round trip and what faults explain, among waits of over 500 ms in all. The limit is 500 ms.
+
+| Seed | Moves | Faults | Violations | Longest wait |
+|---|---|---|---|---|
+| 3 | 2,479 | 103 | 0 | 61 ms |
+| 4 | 2,059 | 108 | 0 | 442 ms |
+| 5 | 2,466 | 91 | 0 | 61 ms |
+| 6 | 2,212 | 105 | 0 | 60 ms |
+| 7 | 2,532 | 104 | 0 | 59 ms |
+| 8 | 2,341 | 115 | 0 | 130 ms |
+| 9, at c663966 | 2,781 | 116 | 1: the ready desktop with a starved keeper | 77 ms |
+| 10, at 58901da | 2,304 | 116 | 0 | 25 ms |
+| 12, at 58901da | 2,548 | 123 | 3: that again, and the two freezes of 80 ms | 26 ms |

@@ -128,6 +128,8 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a long freeze", func(r R) { r.freeze(10_501) }, []Rule{Freeze}},
 		{"a freeze is reported as shorter", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(100 * ms) }) }, []Rule{Reports}},
 		{"a freeze is reported as longer", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(400 * ms) }) }, []Rule{Reports}},
+		{"a freeze follows a pause of its source", func(r R) { r.fault(Pause, "a/1", 9998, 12_000); r.freeze(12_100); r.report(100) }, nil},
+		{"a freeze leaves out a pause within it", func(r R) { r.fault(Pause, "a/1", 10_050, 12_000); r.freeze(12_100); r.report(100) }, []Rule{Reports}},
 		{"a stall is not reported", func(r R) { r.crash(); r.shown().Stalls = nil }, []Rule{Reports}},
 		{"short stalls push out a reboot", func(r R) {
 			r.crash()

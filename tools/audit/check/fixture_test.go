@@ -107,6 +107,10 @@ func (r *record) freeze(until time.Duration) {
 	r.stall(10_000, until)
 }
 
+func (r *record) report(freeze time.Duration) {
+	r.move(func(m *history.Move) { m.Freeze = history.Duration(freeze * ms) })
+}
+
 func (r *record) reboot(until time.Duration) {
 	r.stop(until)
 	s := &r.Stops[1]
