@@ -56,4 +56,5 @@ The last column is the longest that a user waited beyond the usual round trip an
 | 8 | 2,341 | 115 | 0 | 130 ms |
 | 9, at c663966 | 2,781 | 116 | 1: the ready desktop with a starved keeper | 77 ms |
 | 10, at 58901da | 2,304 | 116 | 0 | 25 ms |
+| 11, at 58901da | 2,541 | 99 | 0 | 111 ms |
 | 12, at 58901da | 2,548 | 123 | 3: that again, and the two freezes of 80 ms | 26 ms |
