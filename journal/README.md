@@ -78,6 +78,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [pacing](pacing.md) | Slowing background work when desktops wait |
 | [overload-rules](overload-rules.md) | Every limit that an overloaded node sets |
 | [busy-cores](busy-cores.md) | When CPU runs out before the link does |
+| [rush-cost](rush-cost.md) | What the daemons spend in a rush, and what they can leave until later |
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
 
 ## Storage

@@ -123,7 +123,7 @@ A site repairs its standbys over its own LAN, so the loss of any one node costs 
 | The desktop must move to a node that has no part of the standby | The move waits while the keeper copies the standby to that node. |
 | The desktop changes node inside its site, or fails over | Diffs are made against a stored copy of its older memory. The heir holds that too, so the new host has it or fetches it. |
 
-The heir's copy of the memory lags the keeper's by one second for each 64 MiB of the desktop's memory, and by at least 5 s. If the keeper's disk is lost, what arrived in that time is sent again.
+The heir's copy of the memory lags the keeper's by one second for each 64 MiB of the desktop's memory, and by at least 5 s. On a busy node it may lag by two minutes more. If the keeper's disk is lost, what arrived in that time is sent again.
 Any other node deletes its copy only once the keeper and the heir both have theirs. A move does not wait for a third replica that is being rebuilt.
 
 Desktops' disks matter more than these second copies. An heir deletes its copies of running desktops' memory when less than an eighth of its file system is free, and those of standbys at a sixteenth.
