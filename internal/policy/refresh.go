@@ -70,9 +70,12 @@ func (r *Refresh) Look(now time.Time, p Prospect) {
 	}
 }
 
+// AtFirstLooks reports whether there have been too few to show which pages keep changing.
+func (r *Refresh) AtFirstLooks() bool { return r.looks < firstLooks }
+
 // TierOf sorts a page. One that has just changed waits until a few looks have shown which keep changing.
 func (r *Refresh) TierOf(w Warmth) Tier {
-	if r.looks < firstLooks && w.recent(r.now) {
+	if r.AtFirstLooks() && w.recent(r.now) {
 		return Fleeting
 	}
 	return r.Tier(w.Repeats(r.now, r.Scale), w.whole)
@@ -173,7 +176,7 @@ func (r *Refresh) NextLook() time.Time {
 	switch {
 	case r.phase != Resting:
 		gap = max(gap, queuedLooks*r.scanGap())
-	case r.looks < firstLooks:
+	case r.AtFirstLooks():
 		gap = ShortestLook
 	}
 	return r.now.Add(gap)

@@ -14,13 +14,14 @@ import (
 // copyAhead looks at the desktop, and refreshes the standby if that is due. It returns errReplan if turn ends first, or the next look comes.
 func (t *transfer) copyAhead(ctx, turn context.Context) error {
 	s := t.sender
-	if t.givesWay() {
+	first := s.refresh.AtFirstLooks() // which are not put off, since nothing is known of the desktop's churn without them
+	if !first && t.givesWay() {
 		return nil
 	}
 	need, due, err := t.look(ctx)
 	if err == nil {
 		wasThin := s.thin
-		if s.thin = policy.Thin(policy.Amount{Pages: t.plan.todo.Len(), Bytes: t.plan.bytes()}, t.capacity()); s.thin && !wasThin && t.givesWay() {
+		if s.thin = policy.Thin(policy.Amount{Pages: t.plan.todo.Len(), Bytes: t.plan.bytes()}, t.capacity()); (first || s.thin && !wasThin) && t.givesWay() {
 			return nil
 		}
 		need, due = t.orCheckpoint(need, due)
