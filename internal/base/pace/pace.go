@@ -13,6 +13,7 @@ package pace
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,31 +61,27 @@ func Share() float64 { return process.allowed() }
 
 // A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
 type Piece struct {
-	pacer   *pacer
-	began   time.Time
-	awaited bool
+	pacer  *pacer
+	began  time.Time
+	exempt bool // from resting
 }
 
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
-// BeginAwaited starts a piece that a requested move is waiting for, of which only a few are under way at once. It rests for no
-// longer than it took. A move costs CPU for as long as it waits, so longer rests would only keep the machine short of cores.
-func BeginAwaited() Piece {
-	p := Begin()
-	p.awaited = true
-	return p
-}
+// BeginAwaited starts a piece that requested moves are queueing for. A move costs CPU for as long as it waits, so rests would only
+// keep the machine short of cores. One such piece at a time takes none, which leaves a processor for the control plane.
+func BeginAwaited() Piece { return process.beginAwaited() }
 
 // End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
 func (p Piece) End() {
 	defer p.pacer.count(-1)
+	if p.exempt {
+		p.pacer.exempting.Store(false)
+		return
+	}
 	for ended := time.Now(); ; {
-		rest := p.pacer.rest(ended.Sub(p.began))
-		if p.awaited {
-			rest = min(rest, ended.Sub(p.began))
-		}
-		left := rest - time.Since(ended)
+		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
 		if left <= 0 {
 			return
 		}
@@ -97,6 +94,7 @@ func RestAfter(took time.Duration) time.Duration { return process.restAfter(took
 
 type pacer struct {
 	doublesIn time.Duration
+	exempting atomic.Bool // a piece that is under way
 
 	mu      sync.Mutex
 	workers int       // pieces that have not ended, resting or not
@@ -107,6 +105,12 @@ type pacer struct {
 func (p *pacer) begin() Piece {
 	p.count(1)
 	return Piece{pacer: p, began: time.Now()}
+}
+
+func (p *pacer) beginAwaited() Piece {
+	piece := p.begin()
+	piece.exempt = p.exempting.CompareAndSwap(false, true)
+	return piece
 }
 
 func (p *pacer) count(workers int) {

@@ -129,19 +129,20 @@ func TestASteadyGateSpacesACrowdEvenWhileCalm(t *testing.T) {
 	})
 }
 
-func TestWorkThatAMoveWaitsForKeepsHalfOfItsTime(t *testing.T) {
+func TestOnePieceAtATimeThatMovesWaitForTakesNoRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer()
 		p.slowDown(100)
-		rest := func(awaited bool) time.Duration {
-			work := p.begin()
-			work.awaited = awaited
+		rest := func(work Piece) time.Duration {
 			time.Sleep(piece)
 			ended := time.Now()
 			work.End()
 			return time.Since(ended)
 		}
-		require.Equal(t, piece, rest(true))
-		require.Greater(t, rest(false), 10*piece)
+		first, second := p.beginAwaited(), p.beginAwaited()
+		require.Zero(t, rest(first))
+		require.Greater(t, rest(second), 10*piece)
+		require.Zero(t, rest(p.beginAwaited()))
+		require.Positive(t, rest(p.begin()))
 	})
 }
