@@ -76,6 +76,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [host-names](host-names.md) | Surviving the loss of DNS |
 | [crowd](crowd.md) | 1,500 requests in one instant |
 | [pacing](pacing.md) | Slowing background work when desktops wait |
+| [long-waits](long-waits.md) | The last waits for a disk, and a rush with a dead node |
 | [overload-rules](overload-rules.md) | Every limit that an overloaded node sets |
 | [busy-cores](busy-cores.md) | When CPU runs out before the link does |
 | [rush-cost](rush-cost.md) | What the daemons spend in a rush, and what they can leave until later |
