@@ -13,7 +13,6 @@ package pace
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -61,25 +60,16 @@ func Share() float64 { return process.allowed() }
 
 // A Piece is some bulk work, of up to a few megabytes, that is under way. It should not include a wait for the WAN.
 type Piece struct {
-	pacer  *pacer
-	began  time.Time
-	exempt bool // from resting
+	pacer *pacer
+	began time.Time
 }
 
 // Begin starts a piece.
 func Begin() Piece { return process.begin() }
 
-// BeginAwaited starts a piece that requested moves are queueing for. A move costs CPU for as long as it waits, so rests would only
-// keep the machine short of cores. One such piece at a time takes none, which leaves a processor for the control plane.
-func BeginAwaited() Piece { return process.beginAwaited() }
-
 // End rests, if desktops have lately had to wait. The caller should hold no lock that they need.
 func (p Piece) End() {
 	defer p.pacer.count(-1)
-	if p.exempt {
-		p.pacer.exempting.Store(false)
-		return
-	}
 	for ended := time.Now(); ; {
 		left := p.pacer.rest(ended.Sub(p.began)) - time.Since(ended)
 		if left <= 0 {
@@ -94,7 +84,6 @@ func RestAfter(took time.Duration) time.Duration { return process.restAfter(took
 
 type pacer struct {
 	doublesIn time.Duration
-	exempting atomic.Bool // a piece that is under way
 
 	mu      sync.Mutex
 	workers int       // pieces that have not ended, resting or not
@@ -104,13 +93,7 @@ type pacer struct {
 
 func (p *pacer) begin() Piece {
 	p.count(1)
-	return Piece{pacer: p, began: time.Now()}
-}
-
-func (p *pacer) beginAwaited() Piece {
-	piece := p.begin()
-	piece.exempt = p.exempting.CompareAndSwap(false, true)
-	return piece
+	return Piece{p, time.Now()}
 }
 
 func (p *pacer) count(workers int) {

@@ -128,21 +128,3 @@ func TestASteadyGateSpacesACrowdEvenWhileCalm(t *testing.T) {
 		require.InEpsilon(t, crowd*piece, time.Since(began), 0.1)
 	})
 }
-
-func TestOnePieceAtATimeThatMovesWaitForTakesNoRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPacer()
-		p.slowDown(100)
-		rest := func(work Piece) time.Duration {
-			time.Sleep(piece)
-			ended := time.Now()
-			work.End()
-			return time.Since(ended)
-		}
-		first, second := p.beginAwaited(), p.beginAwaited()
-		require.Zero(t, rest(first))
-		require.Greater(t, rest(second), 10*piece)
-		require.Zero(t, rest(p.beginAwaited()))
-		require.Positive(t, rest(p.begin()))
-	})
-}

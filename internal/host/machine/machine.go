@@ -60,7 +60,7 @@ func (m *Machine) Scan() (*hashtree.Tree, error) {
 	switch {
 	case err != nil:
 	case tree == nil:
-		tree, err = m.hashAll(m.Tracker().Visit, pace.Begin)
+		tree, err = m.hashAll(m.Tracker().Visit)
 	case m.scanned.takes(len(dirty)):
 		err = m.hashAndKeep(tree, dirty)
 	default:
@@ -117,16 +117,16 @@ func (m *Machine) copyAndHash(numbers []page.Number, hashes []page.Hash, buf []b
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Visit, pace.Begin) }
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Visit) }
 
-func (m *Machine) hashAll(visit visitor, begin func() pace.Piece) (*hashtree.Tree, error) {
+func (m *Machine) hashAll(visit visitor) (*hashtree.Tree, error) {
 	numbers, err := m.Memory().Data()
 	if err != nil {
 		return nil, err
 	}
 	tree := hashtree.New(m.Memory().Pages())
 	for some := range slices.Chunk(numbers, hashPiece) {
-		piece := begin()
+		piece := pace.Begin()
 		err := hashInto(tree, some, visit)
 		if piece.End(); err != nil {
 			return nil, err
@@ -135,15 +135,15 @@ func (m *Machine) hashAll(visit visitor, begin func() pace.Piece) (*hashtree.Tre
 	return tree, nil
 }
 
-// Settle hashes the memory of a guest that has never run, and takes it as clean. Begin starts each piece of that work.
-func (m *Machine) Settle(begin func() pace.Piece) error {
+// Settle hashes the memory of a guest that has never run, and takes it as clean.
+func (m *Machine) Settle() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.tree = nil
 	if err := m.Tracker().Reset(); err != nil {
 		return err
 	}
-	tree, err := m.hashAll(m.Memory().Visit, begin)
+	tree, err := m.Audit()
 	if err == nil {
 		m.tree = tree
 	}

@@ -13,7 +13,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
-	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -96,7 +95,7 @@ func TestTheTreeFollowsMemoryThroughAnArrivalAndARun(t *testing.T) {
 		m, want := &Machine{Guest: p}, new(model)
 		require.NoError(t, m.Fill(want.change(t)))
 		require.Nil(t, m.Tree())
-		require.NoError(t, m.Settle(pace.Begin))
+		require.NoError(t, m.Settle())
 		require.NoError(t, m.Fill(want.change(t)))
 		require.Equal(t, want.root(), m.Tree().Root())
 		numbers, content := want.change(t)
@@ -149,7 +148,7 @@ func TestAnAuditTrustsNoEarlierHash(t *testing.T) {
 	p := newPuppet(t, guest.Config{})
 	defer p.Close()
 	m, want := &Machine{Guest: p}, model{pages - 1: 7}
-	require.NoError(t, m.Settle(pace.Begin))
+	require.NoError(t, m.Settle())
 	require.NoError(t, p.region.Write(pages-1, bytes.Repeat([]byte{7}, page.Size)))
 	require.NotEqual(t, want.root(), m.Tree().Root())
 	tree, err := m.Audit()

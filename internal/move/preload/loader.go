@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,8 +28,6 @@ var loads = semaphore.NewWeighted(2)
 // A Loader puts a standby's memory into a held process, while steps go on changing the standby. A nil one has not begun.
 // It has one owner at a time: a Cache, or a receiver's session.
 type Loader struct {
-	idle atomic.Bool // a Cache owns it, so no move is waiting
-
 	spec   ledger.Spec
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -43,14 +40,9 @@ type Loader struct {
 	Spent   bool // its devices have been restored, so it can take no more
 }
 
-// NewLoader begins the first pass for a move, which creates the process, fills it, and hashes what it then holds.
+// NewLoader begins the first pass, which creates the process, fills it, and hashes what it then holds.
 func NewLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Memory) *Loader {
-	return newLoader(cfg, name, spec, from, false)
-}
-
-func newLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Memory, idle bool) *Loader {
 	l := &Loader{spec: spec, put: hashtree.New(page.Count(spec.MemoryBytes))}
-	l.idle.Store(idle)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.pass(func() (err error) {
 		took := move.StartLaps()
@@ -68,19 +60,12 @@ func newLoader(cfg move.Config, name string, spec ledger.Spec, from *standby.Mem
 		}
 		took.Lap("fill")
 		cfg.Checking(l.machine)
-		err = l.machine.Settle(l.begin)
+		err = l.machine.Settle()
 		took.Lap("hash")
 		cfg.Log.Debug("loaded a standby", "desktop", name, "pages", l.put.Len(), "took", took)
 		return err
 	})
 	return l
-}
-
-func (l *Loader) begin() pace.Piece {
-	if l.idle.Load() {
-		return pace.Begin()
-	}
-	return pace.BeginAwaited()
 }
 
 // pass does work in the background. The pass before must have ended.
@@ -98,7 +83,7 @@ func (l *Loader) catchUp(from *standby.Memory) error {
 	numbers := slices.Collect(hashtree.Diff(from.Tree(), l.put))
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), loadChunk, func(first, end int) error {
-		defer l.begin().End()
+		defer pace.Begin().End()
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}

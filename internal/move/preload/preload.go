@@ -138,7 +138,7 @@ func (p *Cache) refresh(d *ledger.Desktop) error {
 	}
 	switch l, root := p.loaders[d.Name], from.Tree().Root(); {
 	case l == nil && root != page.Absent:
-		p.loaders[d.Name] = newLoader(p.Config, d.Name, d.Spec, from, true)
+		p.loaders[d.Name] = NewLoader(p.Config, d.Name, d.Spec, from)
 	case l != nil && l.err == nil && l.put.Root() != root:
 		l.pass(func() error { return l.catchUp(from) })
 	}
@@ -154,6 +154,5 @@ func (p *Cache) Take(name string, spec ledger.Spec) *Loader {
 		return nil
 	}
 	delete(p.loaders, name)
-	l.idle.Store(false)
 	return l
 }
