@@ -9,8 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A process is boosted once it is lateBy late, and until it has been on time for boostFor.
-const lateBy, boostFor = 40 * time.Millisecond, 200 * time.Millisecond
+// A process is boosted once it is lateBy late, and until it has been on time for boostFor. What it gains, others on its
+// machine lose, perhaps in the middle of a freeze. So a boost is kept for lateness that would soon break a promise.
+const lateBy, boostFor = 80 * time.Millisecond, 200 * time.Millisecond
 
 // A Booster has the kernel prefer the whole process for as long as its control plane is late.
 //
@@ -62,9 +63,11 @@ func (b *Booster) change(boosted bool) {
 	}
 }
 
-// boostProcess sets the weight of each thread. Where the kernel shares the cores among sessions first (autogroup), those count only
+// boostProcess holds bulk work, which must not gain by it, and sets the weight of each thread.
+// Where the kernel shares the cores among sessions first (autogroup), those count only
 // within the session. So it sets the session's too, if that is the process's own, as a service's is. A refusal costs only time.
 func boostProcess(boosted bool) {
+	process.held.Store(boosted)
 	threadNice, sessionNice := usualNice, 0
 	if boosted {
 		threadNice, sessionNice = min(usualNice, urgentNice), urgentNice

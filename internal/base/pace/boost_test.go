@@ -28,7 +28,7 @@ func TestAProcessIsBoostedOnlyWhileItIsLate(t *testing.T) {
 			return boosted.Load()
 		}
 		require.False(t, after(20, every+lateBy/2))
-		require.True(t, after(1, every+2*lateBy))
+		require.True(t, after(1, every+lateBy*3/2))
 		require.False(t, after(5, every))
 		require.True(t, after(1, 10*boostFor), "a long wait is boosted to its end")
 		b.Stop()
@@ -50,6 +50,7 @@ func TestABoostReachesEveryThreadAndNoChild(t *testing.T) {
 	end()
 
 	boostProcess(true)
+	require.Equal(t, longestRest, process.rest(0), "bulk work waits")
 	child := exec.Command("sleep", "60")
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	require.NoError(t, child.Start())
@@ -59,5 +60,6 @@ func TestABoostReachesEveryThreadAndNoChild(t *testing.T) {
 	end = Urgent()
 	boostProcess(false)
 	end()
+	require.Zero(t, process.rest(0))
 	require.Equal(t, []int{usualNice, usualNice}, []int{nice(), niceOf(os.Getpid())})
 }

@@ -13,6 +13,7 @@ package pace
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -84,6 +85,7 @@ func RestAfter(took time.Duration) time.Duration { return process.restAfter(took
 
 type pacer struct {
 	doublesIn time.Duration
+	held      atomic.Bool // every piece takes its longest rest
 
 	mu      sync.Mutex
 	workers int       // pieces that have not ended, resting or not
@@ -103,6 +105,9 @@ func (p *pacer) count(workers int) {
 }
 
 func (p *pacer) rest(took time.Duration) time.Duration {
+	if p.held.Load() {
+		return longestRest
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return min(restFor(took, p.workers, p.shareNow()), longestRest)
