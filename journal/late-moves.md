@@ -68,9 +68,20 @@ Early first visits could be on time, and so went before the copies that regulars
 | That, and plan on 45% of the link | 94.5 | 94.7, but day-crowded with screens loses a point |
 | Before admitting a move, set aside an hour's rate for the copies of cheaper desktops | 94.4 | 97.6 |
 
-I kept the last. Without screens it gains 0.6 points at twice the commuters or the churn, and costs the whole rush one of its seven first visits. So it applies only while a waiting user has a screen.
+I kept the last. Without screens it gains 0.6 points at twice the commuters or the churn, and costs the whole rush one of its seven first visits.
 
-Urgency went from the cube of the time left to the square, a second sooner. The cube made regulars wait for first visits at true size. The square alone lost 0.2 points at the lab's 7 s.
+For a while it applied only with screens, and urgency went by the square of the time left, because the cube made regulars wait. Seeds 1 to 3 then gave the assumed load 98.57%, one first visit under its goal.
+So I had seen the reported seeds once before the last choice, which I made from these, on seeds 11 to 14:
+
+| Urgency | Share planned on | Copies set aside | As assumed | Whole rush, lab size | Churn × 2 |
+|---|---|---|---|---|---|
+| Square | 80% | With screens | 98.57 | 98.24 | 86.4 |
+| Square | 90% | With screens | 98.64 | 98.23 | 86.2 |
+| Square | 90% | Always | 98.64 | 98.11 | 86.7 |
+| Cube | 90% | With screens | 98.74 | 98.29 | 85.8 |
+| **Cube** | **90%** | **Always** | 98.69 | 98.21 | 86.6 |
+
+The square has one advantage left. The second slowest regular of rush-hour.toml took 3.2 s with it and 4.1 s with the cube, in two seeds of six.
 
 ## Fairness
 
@@ -90,6 +101,21 @@ The worst day at 1.5 was 85% before. The price is that a heavy user there may no
 - A long round priced the hot pages that it held back like the others. They are often the dear ones, so a move seemed nearly done and then doubled.
 - A busy node gets one or two sessions, and each still had an eighth of the link. There are now no more lanes than sessions.
 - With the cores full, a move of 2 MB rested for 3 s between two batches (`pacing.md`), or waited up to 6 s for its memory to be loaded. No order of sending mends that.
+
+day-lifelike with seed 1 had 92.7% with the first of these changes, 93.1% before the four above, and 96.2% after three of them. Other work cut the daemons' CPU meanwhile, so the gain is not all the policy's.
+
+## What a day carries over its floor
+
+A real day.toml, with seed 1 at 78707c7, carried 1,683 MB outwards in the workday and evening. The fluid model's floor is 1,520 MB, so that is 10.7% more, against a goal of 10%.
+
+| | MB | Of the floor |
+|---|---|---|
+| Packet and TLS headers, at 3.7% | 59 | 3.9% |
+| Other bytes outside batches: acknowledgements, resent packets, sprints' parity, and the schedulers' and users' messages | 35 | 2.3% |
+| The codec's 10 bytes a page over the entropy, by arithmetic | 15 | 1.0% |
+| The rest, which is mostly pages that were sent twice | 54 | 3.5% |
+
+The batches' total is measured. In the simulator, pages sent twice come to 61 MB.
 
 ## Serving a copy from a third site
 
