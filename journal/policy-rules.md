@@ -59,7 +59,7 @@ The first in line gets all that it can use, and the next gets what remains. The 
 ## Deadlines
 
 A move is due 15 minutes after its request, or as [`on_time`](../docs/node.md) says. The scheduler finds the largest set of moves that can all meet their deadlines on 90% of the link, and treats the others as late.
-Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as an eighth of its size.
+Within that set the smallest move goes first, but a move counts as smaller as its deadline nears. When half of its time has gone, it counts as an eighth of its size, or a quarter while any waiting user has a screen.
 A new move counts as larger by what the link carries in about a second, which fades over its first 4 s. So it does not interrupt a move that is nearly as small.
 
 One large move can make several small ones late, by delaying their copies ahead. So before it admits a move, the scheduler sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.

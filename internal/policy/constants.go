@@ -106,6 +106,10 @@ const (
 
 	cutoverTime = 500 * time.Millisecond // from the end of a move's long rounds until it has arrived, on a busy link
 
+	// A move counts as shorter by the share of its time that is left, to this power. While waiting users
+	// have screens it is lower, since those whom a long move passes then cost the link as they wait.
+	urgencyPower, screensUrgencyPower = 3.0, 2.0
+
 	// A move counts as at most so many times shorter for being nearly due. It does so this long before, since even a small one takes that in a queue.
 	mostUrgency, urgentBefore = 1000.0, time.Second
 

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -95,12 +96,16 @@ func (e *entry) slack(uplink Uplink) time.Duration { return uplink.OnTime - e.wa
 // so that it does not interrupt one that is nearly as short, whose desktop would meanwhile write again to the pages that have been sent.
 func rankMoves(moves []*entry, uplink Uplink, rate int64) {
 	slices.SortFunc(moves, compareDue)
+	power := urgencyPower
+	if slices.ContainsFunc(moves, func(e *entry) bool { return e.Screen > 0 }) {
+		power = screensUrgencyPower
+	}
 	var kept largestFirst
 	var bytes int64
 	for _, e := range moves {
 		left := max(e.slack(uplink)-urgentBefore, 0).Seconds() / uplink.OnTime.Seconds()
 		handicap := carried(rate, max(uplink.Scale.Clock(newFor)-e.waited, 0)/newPart)
-		e.rank = rank{timely, float64(e.Bytes+handicap) * max(left*left*left, 1/mostUrgency)}
+		e.rank = rank{timely, float64(e.Bytes+handicap) * max(math.Pow(left, power), 1/mostUrgency)}
 		heap.Push(&kept, e)
 		if bytes += e.Bytes; OnLink(bytes, rate) > e.slack(uplink) {
 			largest := heap.Pop(&kept).(*entry)

@@ -66,6 +66,13 @@ func TestAFirstVisitLeavesRoomForCheaperDesktopsCopies(t *testing.T) {
 	require.EqualValues(t, 0, first(t, visit, copies), "there is time for both")
 }
 
+func TestALongMoveIsSlowerToPassUsersWhoHaveScreens(t *testing.T) {
+	long, short := waiting(0, heavyDay, 12*time.Minute), waiting(1, commuter, 0)
+	require.EqualValues(t, 0, first(t, long, short))
+	short.Screen = Mbit
+	require.EqualValues(t, 1, first(t, long, short))
+}
+
 func TestAMovePassesShorterOnesOnlyAsItFallsDue(t *testing.T) {
 	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, time.Minute), waiting(1, 2*commuter, 0)))
 	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 12*time.Minute), waiting(1, 2*commuter, 0)))
