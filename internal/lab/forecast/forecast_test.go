@@ -89,7 +89,7 @@ func TestTheRateThatIsNamedReachesTheGoal(t *testing.T) {
 	suppose := func(mbit float64) float64 {
 		return share(forecast(t, m, &apiv1.ForecastRushRequest{LinkMbit: map[string]float64{"centre-0": mbit}}))
 	}
-	require.GreaterOrEqual(t, suppose(centre.GetNeededMbit()), Goal-1.0)
+	require.GreaterOrEqual(t, suppose(centre.GetNeededMbit()), float64(Goal))
 	require.Less(t, suppose(centre.GetNeededMbit()*0.8), float64(Goal))
 }
 

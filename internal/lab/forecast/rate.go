@@ -23,6 +23,9 @@ const (
 
 	// The search for a rate begins with this factor, and ends when it is within precision.
 	firstFactor, precision = 1.5, 1.08
+
+	// The rate that is found only just suffices while all other links are ample, so the one that is named has this much slack.
+	slack = 1.05
 )
 
 // findRates fills in what each site that misses the goal needs.
@@ -37,6 +40,9 @@ func (p plan) findRates(ctx context.Context, sites []*apiv1.SiteForecast) error 
 			site := cluster.Site(s.GetSite())
 			alone := p.crossing(site)
 			s.NeededMbit, err = leastRate(s.GetMbit(), func(mbit float64) (bool, error) { return alone.meetsGoal(ctx, site, mbit) })
+			if s.GetNeededMbit() > s.GetMbit() {
+				s.NeededMbit = math.Ceil(s.GetNeededMbit() * slack)
+			}
 			return err
 		})
 	}
