@@ -33,7 +33,7 @@ Each run ended 40 s after the requests, since all the long waits came before tha
 | That, and no narrowing to two processors | 1, 23, 0 | Worse. Stopping eight starved threads took up to 40 ms, against 0.3 ms for two |
 | Up to 1 GiB between collections | 27, 3, 0, 0, 0, against 5, 1, 0, 0 | Other bursts made the same waits. I suspect that fresh pages, which are costly in a virtual machine, added to them |
 | That, and narrowing after a single wait | 2, 4, 18, 0, 0 | No gain |
-| **A higher priority while the daemon is late** | **0, 0, 0, 0, 0**, against 134, 28, 8, 0 | Chosen |
+| **A higher priority while the daemon is 40 ms late** | **0, 0, 0, 0, 0**, against 134, 28, 8, 0 | Chosen |
 
 The commit "Put off garbage collections while a node is short of cores" has the third. Its first two runs looked like the answer, and I had written it out in full before the next five came in.
 
@@ -55,3 +55,24 @@ Each alarm ended the node's sessions, 69 in all, and threw away their loads. The
 
 A round trip now leaves out the node's own lateness, a starved node must be 100 ms late to stand out, and memory is still fetched from one. The next runs on the same five cores had no alarm, and carried 265 and 283 MB.
 
+Shorter rests for those loads were the obvious remedy. These are the morning alone, with seed 3, on five cores. Each cell has one figure for each run.
+
+| Loads | Median move, s | Pauses, for 60 moves | Violations |
+|---|---|---|---|
+| Rest no longer than they worked, with no boost | 19 | 67 | 0 |
+| The same, with the boost at 40 ms | 19, 33, 27 | 68, 76, 78 | 2, 6, 8 |
+| No rests | 6, 15 | 88, 89 | 4, 4 |
+| One load at a time has no rests | 21, 19 | 81, 72 | 6, 3 |
+| **Paced as before, with the boost at 80 ms and bulk work held meanwhile** | 25, 57 | 61, 60 | 1, 2 |
+
+On six cores, before the boost, the first row's rule had a median of 11 s, against 9 and 7 s for the old pacing and 5 s for no rests. So only loads with no rests were quicker, and they cost attempts and freezes of over 500 ms.
+Loads are paced as they were. `experiments/variants/shorter-rests.patch` has the variant, with a shorter rest for a move's batches too, which gave a stampede on five cores 5 violations where the next run, without it, had none.
+
+## The boost has a price
+
+The first two rows above were a surprise. I had judged the boost by stampedes alone. In a rush, a daemon is mostly late for its own loads. It was then boosted, loads and all, while another daemon on the same cores was in a freeze.
+Most of those violations were users' waits of 500 to 680 ms around a pause.
+
+A boost now begins at 80 ms, and bulk work stands still while it lasts. That took the rush's abandoned pauses away and most of its violations, and made its moves later. It also gave back some of the gain:
+a whole stampede on five cores then had 5 violations, of 520 to 580 ms. So on five slow cores neither scenario is clean, and the threshold only chooses which is nearer.
+The scenarios ask for eight, where [the figures](../docs/performance.md#faults-and-overload) were taken. On separate machines a boost takes from the node's own desktops, and not from another daemon. That has not been measured.

@@ -50,6 +50,8 @@ While any latency has recently been too high, it collects garbage less often, wh
 Work that saves little also waits if one of the node's moves has ended in the last 10 s and over half of its cores are in use. That is bringing a heir's copy up to date,
 a desktop's first indexing for splices, and copying ahead pages that have each changed so little that they would save the link next to nothing.
 
+A daemon whose control plane is 80 ms late runs at a nice value of -10, and holds its bulk work, until it has been on time for 200 ms. It scans at most two desktops at once for copying ahead. [long-waits](long-waits.md) says why.
+
 ## Trouble makes no more work
 
 An overloaded system can make its own load worse, through retries, elections and reports. These limits prevent that.
