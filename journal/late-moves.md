@@ -105,7 +105,18 @@ The worst day at 1.5 was 85% before. The price is that a heavy user there may no
 - A busy node gets one or two sessions, and each still had an eighth of the link. There are now no more lanes than sessions.
 - With the cores full, a move of 2 MB rested for 3 s between two batches (`pacing.md`), or waited up to 6 s for its memory to be loaded. No order of sending mends that.
 
-day-lifelike with seed 1 had 92.7% with the first of these changes, 93.1% before the four above, and 96.2% after three of them. Other work cut the daemons' CPU meanwhile, so the gain is not all the policy's.
+These are all my runs on real processes, each on an 8-core machine with the logging on. Other work cut the daemons' CPU meanwhile, so the gain is not all the policy's.
+
+| Build | day-lifelike: seed, on time | day-churned |
+|---|---|---|
+| Always eight lanes, before the rule for whole pages | 1: 92.7 | 1: 77.5 |
+| 5123a36 | 1: 93.1 | 1: 80.9 |
+| 78707c7, with half a second for a move's end | | 1: 79.4 |
+| 1d5c1bc, with the second and third points above mended | 1: 96.2; 2: 96.2 | |
+| 5dac5f0 | | 2: 78.6; 3: 79.0 |
+| ea9d17a | 3: 95.8 | 1: 79.0 |
+
+day-churned stays three or four points under the simulator. Its morning needs all of the link, and real batches fill about 90% of it. Its best run came before the longer allowance for a move's end, so that change is not shown to help.
 
 ## What a day carries over its floor
 
@@ -140,3 +151,7 @@ The simulator gives the same shares without these, and I kept each for what it c
 | Refreshes have lanes up to four seconds, and moves up to two | A real stream starts more slowly than a simulated one (`link-scheduler.md`). |
 
 The least share for a cutover is gone.
+
+## A side effect on the forecast
+
+`rush forecast` seeks a link's rate with all other links ample. With this policy, trying the rate that it named gave 96.3 to 97.0% in the console's test, where 97 was promised. It now names 5% more.
