@@ -54,6 +54,12 @@ Its hot pages changed again meanwhile. Even the simulator, which has cores to sp
 
 The factor let a move of 1.3 GB hold up one of 60 MB, which a test of the order caught. With it, the simulated day files were level or up to a point better.
 
+## The result
+
+Seven whole runs on seeds 11 and 12, while I was still changing things, had a freeze p99 of 215 to 252 ms on A and 255 to 278 ms on B, and a move p99 of 4.6 to 7.2 s. Three of A's four met every goal.
+Seeds 1 to 3 were kept for the end, and none of their six runs did: `docs/performance.md` has them. Each missed by a tenth at most. The daemons' CPU for a move had risen from 4.3 to about 5 core-s on A by then.
+I did not find out whether that was the machine, or other changes that had landed meanwhile.
+
 ## What is left
 
 Most freezes over 220 ms meet a full queue on the link, which adds 45 ms to the last delta and as much to RELEASE. The other tenant's 15 Mbit/s are found only by that queue.
@@ -68,4 +74,8 @@ Four pauses in 720 were abandoned at 250 ms. In the three that I read, the last 
 
 They had not been run since the rewrite either. northlake.toml and thirty.toml met their goals at 8a966ab, on a large machine at a load of 60 to 110.
 true-size.toml missed both returns there, at 47 s and 18 s. Its stale return spent 10 s waiting for the lab to hash the last move, as in `true-size.md`. I did not find what the fresh return waited for.
+A later run on that machine met every goal, at 43.7 s and 2.1 s.
 With an overlay of 512 MiB on a small machine of its own, the returns took 39.3 s and 1.1 s, against 34.8 s and 1.5 s at 5ede9da. The rounds took the same time, and the difference was that wait: 8 s against 3.5.
+
+A host keeps up to twice the memory that it did after a return of the recorded desktop: 310 to 470 MB, against 220 to 240. A heap profile showed a move's pooled buffers, which last until the collector has run twice.
+It runs seldom while the daemon allocates or is strained, which saves CPU in a crowded day. I left that as it is.
