@@ -76,4 +76,18 @@ all 692 moves arrived, p99 was 1.1 s, and the longest outage after a node's deat
 At 322947d, on 18 machines downtown and 15 at home, the morning had 96.0% on time: every regular, and 5 of 26 first visits, where the simulator gives about 6.
 The evening had 72.1%. The home nodes' `standby_quota` was left at half of a 22 GB disk, and 14 of the 15 passed standbys on or gave them up, with at least 6.8 GB still free.
 A few of the late desktops were matched to those evictions, and not all. The second copy of each standby's memory takes about 16% more disk than 5ede9da needed, which may have contributed.
-A default that evicts a standby which is certain to be used, while a third of the disk is free, is a poor one. It is not changed yet.
+A default that evicts a standby which is certain to be used, while a third of the disk is free, is a poor one. [The default has been replaced](standby-quota.md).
+
+## The whole rush again
+
+At c663966, on 14 machines at each end, 1,030 of 1,050 moves were on time: every regular in both rushes, and 6 of 26 first visits. That is one move short of the goal. The other 20 first visits took 2 to 4.4 minutes.
+I had planned 15 at each end, and could not get them all. One home site therefore had four nodes for its 173 desktops.
+
+- **The disks held.** Beforehand I measured 377 MiB a desktop at each end, which is 198 GB of 300. It grew more than I had allowed for: the copies of memory doubled over the night and the workday, from churn and from garbage, in shares that I did not measure.
+  The four-node site reached 19 of 22 GB a node. In the evening it gave up 31 second copies, and no node passed on or gave up a standby. Within each site, the nodes held the same number of replicas to within three.
+- **Users changed gateway 580 times, against 733.** Most are by design. Each of 64 users connects, follows four moves to the new site, and each time then turns to the desktop's host. The rest of the 733 were false verdicts of silence, which have been fixed.
+- **Booting still breaks the promise about disks.** There were 110 waits of 0.5 to 0.9 s, all in the 76 s of booting, and all at the four-node site. Two short trials had 2 and 5, also while booting. I did not trace them.
+- **Deleting all 525 desktops at once stalled one daemon for 657 ms.** That came after the checked part of the run, so only that node's log shows it. I did not trace it.
+- The check of the promises took about a minute and a half on four cores, and prints nothing meanwhile.
+
+I also looked for work to cut at the keeper, in a profile of a rush on 8 cores. Loading took 0.36 cores, receiving 0.23 and storing 0.18. Most of the first and much of the last was the kernel's clearing of fresh pages, so I changed nothing.
