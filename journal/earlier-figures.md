@@ -220,3 +220,25 @@ Each run had a small machine to itself. These scenarios use nearly all of its co
 | experiments/crowd/screens.toml, on two cores | 4f8c45f, two runs | All 18 arrived within 19 s, with no reboot, but users waited too long **7 and 12** times | 0 |
 
 The stampede's violations are nearly all waits for a disk of 0.5 to 0.8 s. In the half-size rush, the cores are what holds the moves back.
+
+## Faults, before a late daemon was boosted
+
+Each run had a small machine to itself, and is of a commit from 673b69c to e58fb9a.
+
+| Scenario | Figure | Result, by seed | Goal |
+|---|---|---|---|
+| rush-wiped.toml | On time | 99.2%, 98.3%, 99.2% | 98% |
+| | The morning's traffic | 281, 308, 251 MB | 340 MB |
+| rush-killed.toml | On time | 98.3%, **96.7%**, **69.2%** | 98% |
+| | The morning's traffic | 302, 331, 301 MB | 360 MB |
+| faults.toml | Violations | 0, 0, 0 | 0 |
+| | Longest freeze | 283, 335, 346 ms | 500 ms |
+| stampede.toml | Arrived, of 1,500 | All, with seed 1 | All |
+| | Violations | **8** | 0 |
+
+These two faults were real, on seven 2-core machines, at b393cc0 and b37e7d2. [bad-ports](bad-ports.md) says what was done about them.
+
+| Fault | Alarm after | Waits over 500 ms | Slowest move |
+|---|---|---|---|
+| One port loses 30% of what it sends, for 110 s | 5 s | **15**, of up to 0.9 s, all on that node | 4.6 s |
+| One port at 5 Mbit/s with 150 ms of delay, for 95 s | 4 s | **28**, of up to 2.7 s, and a freeze of **662 ms**, all on that node | Three moves off that node took **63 to 83 s**, and one of them was **refused** |
