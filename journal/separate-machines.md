@@ -91,3 +91,13 @@ I had planned 15 at each end, and could not get them all. One home site therefor
 - The check of the promises took about a minute and a half on four cores, and prints nothing meanwhile.
 
 I also looked for work to cut at the keeper, in a profile of a rush on 8 cores. Loading took 0.36 cores, receiving 0.23 and storing 0.18. Most of the first and much of the last was the kernel's clearing of fresh pages, so I changed nothing.
+
+## The faults again
+
+peak-faults.toml ran beside that rush, at 427c629, on the 13 machines that I could get. Eight are too few for three home sites, so I made them two. A power cut was the killing of every process, followed within a second by a shutdown of the ext4 without its journal being flushed.
+No machine was replaced this time; one came back with an empty disk instead.
+
+All 1,430 moves arrived, and 98.3% were on time, against 91% with the last release. The lists of faults differ, so that is no fair comparison. I had timed the faults for rushes of about a minute, but first visits and faults stretched the first four to between 100 and 174 s.
+So the last seven had no fault, and downtown's power cut found only 11 desktops there.
+
+The 214 violations were all waits for a disk while booting, on the home sites' two-core machines. With the whole rush's 110, that makes booting many desktops at once the one thing that broke a promise in either run.
