@@ -144,6 +144,12 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a stop for a drain", func(r R) { r.fault(Drain, "b/1", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop for a slow disk", func(r R) { r.fault(SlowDisk, "b/1", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop before the host's fault", func(r R) { r.fault(Pause, "b/1", 21_000, 22_000); r.stop(22_000) }, []Rule{Freeze, Wait}},
+		{"the source waits for a destination that hangs", func(r R) {
+			r.fault(Pause, "b/1", 9000, 9700)
+			r.Stops = slices.Insert(r.Stops, 0, Stop{Span: span(9010, 9800), AtMost: span(9010, 9800), Desktop: "d", Left: "a/1", Came: "a/1", WasEpoch: 1, Epoch: 1})
+			r.wait(9000, 9800)
+			r.stall(9010, 9800)
+		}, []Rule{Freeze, Wait}},
 		{"a cutover in doubt", func(r R) { r.fault(IsolateSite, "b", 10_100, 12_000); r.freeze(12_100) }, nil},
 		{"a site that was cut off before is no doubt", func(r R) { r.fault(IsolateSite, "b", 9500, 12_000); r.freeze(12_100) }, []Rule{Freeze}},
 		{"a third site is no doubt", func(r R) { r.fault(IsolateSite, "c", 10_100, 12_000); r.freeze(12_100) }, []Rule{Freeze, Wait}},

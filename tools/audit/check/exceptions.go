@@ -82,10 +82,10 @@ func (t *trial) movesIn(span history.Span) []*request {
 }
 
 // strikesOwner reports whether a fault's victim ran the desktop before a stop or after it, or took it over meanwhile.
-// A new host that dies as it takes over is never seen to run.
+// A new host that dies as it takes over is never seen to run, and the desktop then boots at its site.
 func (t *trial) strikesOwner(f history.Fault, s history.Stop) bool {
-	return f.Strikes(s.Left) || f.Strikes(s.Came) || slices.ContainsFunc(t.movesIn(s.Span), func(r *request) bool {
-		return r.State == history.Arrived && len(r.Replicas) > 0 && f.Strikes(r.Replicas[0])
+	return f.Strikes(s.Left) || f.Strikes(s.Came) || s.Rebooted() && slices.ContainsFunc(t.movesIn(s.Span), func(r *request) bool {
+		return r.State == history.Arrived && r.To == history.Site(s.Came) && len(r.Replicas) > 0 && f.Strikes(r.Replicas[0])
 	})
 }
 
