@@ -69,6 +69,7 @@ func TestVirtualMachinesGoToTheNodesWhoseQEMUStarts(t *testing.T) {
 	revive := w.hit(w.Kill, "south/2")
 	runsOn("south/3")
 	revive()
+	w.whole() // or the start below could find south/2 still gone, and rightly be refused
 
 	w.must("desktop", "stop", d.name, "--force")
 	require.NoError(t, os.Remove(program("south/3")))
