@@ -19,6 +19,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 |---|---|
 | [encoding](encoding.md) | References, diffs and levels of compression |
 | [dense-coder](dense-coder.md) | A slower and denser encoding for copying ahead |
+| [real-day](real-day.md) | What a recorded day costs the link, and which of its pages wait |
 | [mirror](mirror.md) | Why what is left to send is the difference of two hash trees |
 | [dirty-tracking](dirty-tracking.md) | Finding the pages that a desktop has written |
 | [standbys](standbys.md) | How standbys are stored, and what they cost |

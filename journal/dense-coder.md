@@ -62,4 +62,4 @@ One batch at a time is encoded, so that a move waits for no more. The receiver's
 On nine nodes of an idle 8-core machine, 20 MiB of a real heap written to a disk took 2.36 MB to a new site, and 3.67 MB to one on the last release. The same data at another offset then took 0.45 and 0.59 MB.
 A move that was asked for in the middle of a dense refresh arrived in 1.2 s, and its disk was the same.
 
-Reporting of freed pages by the guest was not tried. The freed buffers above suggest that it is the next largest gain.
+Reporting of freed pages by the guest was not tried. The freed buffers above suggest that it is the next largest gain. [It was not](real-day.md#free-pages).

@@ -242,3 +242,36 @@ These two faults were real, on seven 2-core machines, at b393cc0 and b37e7d2. [b
 |---|---|---|---|
 | One port loses 30% of what it sends, for 110 s | 5 s | **15**, of up to 0.9 s, all on that node | 4.6 s |
 | One port at 5 Mbit/s with 150 ms of delay, for 95 s | 4 s | **28**, of up to 2.7 s, and a freeze of **662 ms**, all on that node | Three moves off that node took **63 to 83 s**, and one of them was **refused** |
+
+## A real desktop's refreshes, at fixed times
+
+The command is as it was at commit 8a966ab.
+
+The recorder's `day` with seed 1, in 4 GiB, was 24 minutes long, with every task at least twice and the last three minutes idle. `go run ./experiments/refresh -trace DIR -from 12m` refreshes a standby of it
+every two minutes, holding no page back, and encodes and decodes each batch. The coder was tuned on the first half. CPU is from a busy large machine.
+
+| Level | First half, MB | Second half, MB | CPU to encode the second half |
+|---|---|---|---|
+| Good, with no splices from the disk, as in the last release | 162.5 | 118.2 | 5.5 s |
+| Good | 138.0 | 111.8 | 5.9 s |
+| Best | 126.0 | 100.8 | 43 s |
+| Dense | 99.5 | 82.0 | 234 s |
+
+So the second half costs 31% less than at the last release's Good, which meets the goal of 30%, and **23%** less than at its Best, which was 107.0 MB. The same pages at the same splices are **27%** smaller than at Good.
+A second day, of 6 minutes in 2 GiB with seed 2, went from 55.1 MB to 37.0: 33% less, or **26%** less than at Best.
+These are sizes of batches, and not a cluster's traffic over a day, which has not been measured on this recording.
+
+## Against QEMU, before the last release
+
+| Link | Move | By | Time, s | On the wire, MB | Freeze, ms |
+|---|---|---|---|---|---|
+| 20 ms | First visit | Driftdesk | 12.8 (11.2 to 13.0) | 147 (128 to 149) | 117 (105 to 127) |
+| | | QEMU | 36.2 (35.9 to 36.2) | 440 (434 to 442) | 266 (234 to 271) |
+| | Return | Driftdesk | 0.70 (0.61 to 0.71) | 4.0 (3.1 to 4.2) | 109 (109 to 114) |
+| | | QEMU | 31.2 (31.2 to 32.8) | 378 (371 to 391) | 254 (176 to 271) |
+| | 20 more in a row | Driftdesk | 0.46 (0.37 to 2.8) | 1.0 (0.4 to 23) | 111 (101 to 121) |
+| 80 ms, 1% loss | First visit | Driftdesk | 14.7 (12.8 to 15.4) | 146 (128 to 147) | 187 (186 to 219) |
+| | | QEMU | 43.5 (39.4 to 49.0) | 468 (445 to 471) | 735 (636 to 1,617) |
+| | Return | Driftdesk | 1.04 (0.82 to 1.16) | 3.5 (3.5 to 3.8) | 192 (191 to 203) |
+| | | QEMU | 36.9 (34.4 to 38.8) | 393 (390 to 411) | 832 (452 to 2,705) |
+| | 20 more in a row | Driftdesk | 1.14 (0.66 to 11.2) | 1.5 (0.7 to 23) | 204 (195 to 239) |
