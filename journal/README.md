@@ -147,6 +147,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [one-outside-checker](one-outside-checker.md) | Merging those two into one audit |
 | [promises-again](promises-again.md) | The audit repeated after the latest changes |
 | [stricter-audit](stricter-audit.md) | Closing the audit's loopholes, and showing that its new rules can fail |
+| [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
 
 ## The lab
 
