@@ -210,6 +210,9 @@ func (s *Shelf) push(ctx context.Context, sl *slot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	st := sl.status()
+	if st.heir == (daemon{}) { // the plan has changed since the push fell due
+		return nil
+	}
 	m, err := sl.view(ctx, st.spec.ID)
 	if m == nil {
 		return cmp.Or(err, errors.New("the copy has gone"))
