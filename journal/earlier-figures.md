@@ -275,3 +275,25 @@ These are sizes of batches, and not a cluster's traffic over a day, which has no
 | | Return | Driftdesk | 1.04 (0.82 to 1.16) | 3.5 (3.5 to 3.8) | 192 (191 to 203) |
 | | | QEMU | 36.9 (34.4 to 38.8) | 393 (390 to 411) | 832 (452 to 2,705) |
 | | 20 more in a row | Driftdesk | 1.14 (0.66 to 11.2) | 1.5 (0.7 to 23) | 204 (195 to 239) |
+
+## The day files, before their cost was cut
+
+| On time, % | Small machines: seeds 1, 2, 3 | Their violations | Simulated | Goal |
+|---|---|---|---|---|
+| day.toml | 97.3, 97.3, 97.7 | 0 | 97.7 | 97.2 |
+| day-crowded.toml | **91.8** and **48.6** for seed 1, **59.8** for seed 2 | 0, **12**, **5** | 93.9 | 92 |
+| day-churned.toml | **76.0**, 77.0, **74.8** | **6**, 0, **5** | 82.4 | 77 |
+| day-lifelike.toml | **88.2, 70.6, 46.2** | 0, 0, **1** | 95.8 | 95 |
+
+Each run is of commit e58fb9a, on a machine of its own. On the large machine, day-crowded.toml met every goal with seed 1: 93.3% on time, no violation, and no freeze over 125 ms. That is one run, of 156f566.
+
+These files fill a small machine's cores, and those machines' speed varies by the minute. Moves are then late although the link has room, so the results differ more by machine than by seed.
+The violations that were read are waits for a disk of 0.5 to 0.7 s.
+
+On small machines the last release had 16.5%, 28.9% and 11.4% on time in day-crowded.toml, with 1,372 to 6,536 violations. Where its cores sufficed it had 59.3%.
+On the machine that gave it 16.5%, the next two runs were of 495cd3d and e58fb9a with the same seed, and had 77.1% and 91.8%.
+
+## The rush hour, with the set-up unpaced
+
+eda56c4 took turns with 5ede9da on a quiet large machine, in the few commits for which the lab did not pace its set-up. Both had 99.2%, 98.3% and 100% on time with seeds 1 to 3.
+eda56c4 had 24 violations with seed 1, and 5ede9da had 5 with seed 2. Those that I read were waits for a disk, of up to 2.1 s, in the first minute of the run. With seed 2, regulars' p99 was 6.9 s against 3.5.

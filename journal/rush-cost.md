@@ -58,3 +58,4 @@ It does show that the edge is still sharp: between five cores and three, the mor
 - A receiver wakes for each TCP segment of a frame, about 900 times a second on a downtown node. `SO_RCVLOWAT` would cut that, but only from beneath TLS, where the length of a record is known.
 - Each datagram is written by a goroutine of its own, so that a full socket or a slow name server cannot hold up the event loop.
 - Loading and auditing go by the size of the memory, and are what make a move's checksums mean something.
+- With a fifth more commuters than day-crowded.toml, a small machine had 79.6% on time where the simulator has 89.3%. I took no profile of that run, so I don't know how much of the gap is CPU.
