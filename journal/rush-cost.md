@@ -26,7 +26,6 @@ In the morning those went on, since every desktop that has just arrived begins t
 |---|---|
 | A push lists the pages that have changed since the last one | The heir found them by descending the hash tree. CBOR encodes an array of hashes by reflection, a byte at a time, and that was over a third of a push. A heir whose root is not the listed one still descends. |
 | A push waits up to two minutes on a strained node, each by its own clock | The old rule had one clock for the node, which ran out after 30 s. So all pushes came back at once, halfway through a rush of 56 s. |
-| A desktop's first copy ahead does without splices on a strained node | The index takes a read of all its memory, just after its arrival. |
 | A gauge takes no samples until a desktop changes half as many pages as the link could carry raw | Every move read 4 MiB to price a runaway that it could not be. |
 | Demands and grants are arrays, without their fields' names | They took 2% of the crowded link. A demand went from 215 bytes to 122. It costs 8 microseconds more to encode and decode, since the library cannot decode into a list of pointers. |
 
@@ -37,6 +36,8 @@ With my changes and the first of those on the lab, the next full runs on the sam
 
 - I expected the search for the link's real rate to mistake a starved shaper for a queue, and to hold the link back. A timeline showed it at 98 to 100% throughout.
   The link was only 84 to 92% used in a rush for another reason: one or two cutovers were always open, and each held an eighth of it or more for a few kilobytes.
+- I let a desktop's first copies ahead do without splices on a strained node, to save reading all its memory into the index. Blocks that went meanwhile never entered the index, so a downloaded file crossed the link twice.
+  A test showed that on a busy machine, and I took the rule out. The day files' figures at 427c629 still had it, where it saved at most 0.1 cores.
 - To shorten the experiment I made the night unshaped. Nothing is copied ahead in such a phase, so those four runs measured only first visits.
 - Two of the first changes did less than I expected, because they wait for a desktop to be kept waiting. Moves slow down well before that. 3ba52f6 also counts a busy machine on which moves are ending.
 

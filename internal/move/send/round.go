@@ -21,8 +21,6 @@ const busyBelow, busyBatch = 2, 256
 // and must keep up with its desktop. On a fast link a much larger one is short too.
 const mostUnpaced = 4096
 
-const mostUnindexed = 2 * time.Minute
-
 // A plan is one round's work.
 type plan struct {
 	made    time.Time
@@ -102,7 +100,7 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 		}
 	}
 	nearEnd := !round.Ahead && t.nearEnd()
-	parcel, err := s.mirror.Take(t.session.Context(), v, own, round.Long && (s.source.Indexed() || !nearEnd && !s.indexWaits(round)))
+	parcel, err := s.mirror.Take(t.session.Context(), v, own, round.Long && (s.source.Indexed() || !nearEnd))
 	if err != nil {
 		return err
 	}
@@ -148,12 +146,6 @@ func (t *transfer) sendBatch(v protocol.Volume, numbers []page.Number, round *po
 		s.tracker.sent(len(frame), lacking)
 		return frame
 	})
-}
-
-// indexWaits reports whether a round should do without splices for now. To find them, all of the memory must first be read,
-// and a desktop's first copy ahead comes just after its arrival, in the midst of a rush.
-func (s *sender) indexWaits(round *policy.Round) bool {
-	return s.unindexed.Waits(time.Now(), round.Ahead && pace.Pressed(), mostUnindexed)
 }
 
 // remember lets the shadow follow the desktop's first goal.

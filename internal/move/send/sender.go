@@ -47,7 +47,6 @@ type sender struct {
 	churn   churnMeter
 
 	checkpoints policy.Checkpoints
-	unindexed   pace.Deferral
 
 	mu       sync.Mutex
 	goal     goal
