@@ -47,8 +47,8 @@ The table gives the lowest rates. If a latency reaches five times its limit, eac
 If the control plane keeps waiting for a core, the daemon also confines itself to a quarter of its cores, and at least two, until that has stopped for about 15 s.
 While any latency has recently been too high, it collects garbage less often, which takes up to 128 MiB more memory.
 
-Work that saves little also waits if one of the node's moves has ended in the last 10 s and over half of its cores are in use. That is bringing a heir's copy up to date,
-a desktop's first indexing for splices, and copying ahead pages that have each changed so little that they would save the link next to nothing.
+Work that saves little also waits if one of the node's moves has ended in the last 10 s and over half of its cores are in use. That is bringing a heir's copy up to date
+and copying ahead pages that have each changed so little that they would save the link next to nothing.
 
 A daemon whose control plane is 80 ms late runs at a nice value of -10, and holds its bulk work, until it has been on time for 200 ms. It scans at most two desktops at once for copying ahead. [long-waits](long-waits.md) says why.
 
