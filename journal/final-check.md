@@ -64,3 +64,5 @@ The eleven scripts that reproduce faults reported from the field all passed on 4
 | Calls are refused beyond an operator's role, and an expelled node is locked out | Security | No |
 
 Two of its limits are looser than the manual's. A write through `disk serve` may wait 4 s, and a host's silence excuses a reboot from a second before `failover_after`. In the first three runs no silence shorter than `failover_after` caused one.
+
+The same three seeds ran once more at 651c4ac, after a small fix to pushes, and completed 5,187 moves with no violation. The longest reported freeze was 382 ms. 898a272, which indexes what is copied ahead on a busy node too, came after that.
