@@ -15,6 +15,9 @@ import (
 // firstVersion is that of a new ledger.
 const firstVersion = 1
 
+// GuardedSince is the version from which orders are bound to what their operator saw, and no last copy is given up.
+const GuardedSince = 3
+
 // ErrTooNew refuses a command that some node of the site would not understand.
 var ErrTooNew = errors.New("needs a newer release on every node of the site")
 

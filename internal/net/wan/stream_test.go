@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -97,7 +98,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	b := bed.start("a/2")
 	b.Handle("test", func(_ context.Context, _ cluster.Node, conn *Conn) { _, _ = conn.Write([]byte("welcome")) })
 	certificates := func(id *pki.Identity) []tls.Certificate { return id.PeerTLS(nil).Certificates }
-	member, test := certificates(bed.nodes["a/1"].identity), []string{"driftdesk/1/stream/test"}
+	member, test := certificates(bed.nodes["a/1"].identity), []string{fmt.Sprint(protocolPrefix, Version, "/stream/test")}
 	knock := func(certificates []tls.Certificate, protocols []string, version uint16) (string, error) {
 		config := bed.authority.Trust().APIClientTLS()
 		config.NextProtos, config.MinVersion, config.MaxVersion = protocols, version, version

@@ -81,10 +81,10 @@ func TestARemovedNodeIsLockedOutAndTold(t *testing.T) {
 	own := new(cluster.Roster)
 	contacts := []cluster.Contact{bed.nodes["a/1"].contact, bed.nodes["a/2"].contact, bed.nodes["a/3"].contact}
 	own.Set(cluster.Membership{Contacts: contacts})
-	a := bed.start("a/1", speaking(1), func(t *Transport) {
+	a := bed.start("a/1", speaking(Version-1), func(t *Transport) {
 		t.config.Roster, t.config.Farewell = own, func(cluster.Node) []byte { return []byte("farewell") }
 	})
-	outcast, other := bed.start("a/2", speaking(1)), bed.start("a/3")
+	outcast, other := bed.start("a/2", speaking(Version-1)), bed.start("a/3")
 	open, _ := dialVersion(t, outcast, a)
 
 	own.Set(cluster.Membership{Contacts: []cluster.Contact{contacts[0], contacts[2]}, Removed: contacts[1:2]})
