@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -96,23 +97,24 @@ func (s *server) unrevoked(c caller) error {
 	return nil
 }
 
-// untilRevoked returns a context that also ends, a moment after the caller's credential does, so that
-// no stream outlasts it. The moment lets an operator who revokes their own credential have the answer.
-func (s *server) untilRevoked(ctx context.Context, c caller) (_ context.Context, stop func()) {
+// untilEnded returns a context that also ends once the caller's credential expires or is revoked, so that no stream outlasts it.
+// It then closes the request's body. It waits a moment first, so that an operator who revokes their own credential has the answer.
+func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ context.Context, stop func()) {
 	const moment = time.Second
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for ctx.Err() == nil {
 			stale := s.Members.View().Stale
-			if err := s.unrevoked(c); err != nil {
-				_ = pause(ctx, moment, nil) // fails only if the call has ended
+			err := s.unrevoked(c)
+			if c.id.Expired(time.Now()) {
+				err = coded(c.id.ExpiredError())
+			}
+			if err != nil && pause(ctx, moment, nil) == nil {
 				cancel(err)
+				body.Close()
 			}
-			select {
-			case <-stale:
-			case <-ctx.Done():
-			}
+			_ = pause(ctx, min(time.Until(c.Expires), time.Minute), stale) // the date may be set meanwhile
 		}
 	})
 	return ctx, func() {

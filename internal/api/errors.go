@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -90,7 +91,7 @@ func coded(err error) error {
 		return detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
 	}
 	if errors.Is(err, site.ErrUnreachable) {
-		return detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent))
+		return tryAnother(detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent)))
 	}
 	for _, c := range codes {
 		if errors.Is(err, c.err) {
@@ -100,12 +101,18 @@ func coded(err error) error {
 	return err
 }
 
-func detailed(code connect.Code, err error, detail proto.Message) error {
+func detailed(code connect.Code, err error, detail proto.Message) *connect.Error {
 	failure := connect.NewError(code, err)
 	if d, err := connect.NewErrorDetail(detail); err == nil {
 		failure.AddDetail(d)
 	}
 	return failure
+}
+
+// tryAnother marks a failure that a node elsewhere may not have.
+func tryAnother(err *connect.Error) error {
+	err.Meta().Set(client.TryAnotherHeader, "1")
+	return err
 }
 
 // passing is coded for an operation whose unlisted failures may pass by themselves.

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -119,9 +120,14 @@ func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c, err := admit(s.Identity.Trust(), r)
-		if err = cmp.Or(err, s.unrevoked(c)); err == nil && !rights[r.URL.Path].anytime {
+		if err = cmp.Or(err, s.unrevoked(c)); err == nil && c.Role != "" {
+			err = prove(r.Context(), c.id)
+		}
+		if err == nil && !rights[r.URL.Path].anytime {
 			if err = s.forming(s.self.Site()); err == nil {
-				err = s.crowd.admit(r.Context(), s.current)
+				if err = s.crowd.admit(r.Context(), s.current); err != nil {
+					w.Header().Set(client.TryAnotherHeader, "1")
+				}
 			}
 		}
 		if err != nil {
@@ -137,7 +143,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 				r.Body = http.MaxBytesReader(w, r.Body, 2*maxMessage)
 			}
 			var stop func()
-			ctx, stop = s.untilRevoked(ctx, c)
+			ctx, stop = s.untilEnded(ctx, c, r.Body)
 			defer stop()
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, c)))

@@ -85,7 +85,10 @@ func (s *server) InviteNode(ctx context.Context, q *apiv1.InviteNodeRequest) (*a
 	}
 	return atSigner(ctx, s, "", peer.InviteNode, q, func(signer roster.Signer) (*apiv1.InviteNodeResponse, error) {
 		expires := time.Now().Add(life).Truncate(time.Second)
-		token, err := signer.Invite(node, by, expires)
+		if own := callerOf(ctx).Expires; own.Before(expires) {
+			expires = own
+		}
+		token, err := signer.Invite(node, callerOf(ctx).Operator, expires)
 		if err != nil {
 			return nil, err
 		}

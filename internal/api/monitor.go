@@ -1,12 +1,16 @@
 package api
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/driftdesk/driftdesk/internal/api/client"
+)
 
 // The paths of Config.Monitor.
 const (
 	MetricsPath = "/metrics"
 	LivePath    = "/livez"
-	ReadyPath   = "/readyz"
+	ReadyPath   = client.ReadyPath
 )
 
 // monitored adds the node's metrics, which need a viewer's token, and its health, which a load balancer may ask with none.

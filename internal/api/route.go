@@ -35,7 +35,7 @@ func (s *server) pass(ctx context.Context, node cluster.Node, call func(context.
 		return unavailable("the call went through %s without reaching a node that could answer it", enumerate(c.via))
 	}
 	contact, ok := s.Roster.Contact(node)
-	if !ok {
+	if !ok || s.Roster.Removed(node) {
 		return unavailable("node %s is not in the roster of %s", node, s.self)
 	}
 	ctx, info := connect.NewClientContext(ctx)
@@ -43,7 +43,7 @@ func (s *server) pass(ctx context.Context, node cluster.Node, call func(context.
 	for _, flag := range flags {
 		info.RequestHeader().Set(flag, "1")
 	}
-	return call(ctx, s.peers.Client(c.token, contact.API))
+	return call(ctx, s.peers.Client(c.token, node, contact.API))
 }
 
 // find returns the node that answers for a desktop. A user's call has just searched for it, and does not again.

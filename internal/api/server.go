@@ -107,7 +107,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), resolve.System.Dial)}
 	defer s.peers.Close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
-	handler = s.monitored(console.Handler(s.guard(tunnel.Handler(handler))))
+	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(tunnel.Handler(handler)))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{
@@ -119,6 +119,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 			handler.ServeHTTP(w, r)
 		}),
 		TLSConfig:         cfg.Identity.APIServerTLS(),
+		ConnContext:       withSeat,
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -128,7 +129,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer calls.Lock()
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
-	err := web.ServeTLS(cork.Listener{Listener: listener}, "", "")
+	err := web.ServeTLS(seatingListener{cork.Listener{Listener: listener}, newLobby(strangersConns, eachUsersConns, usersConns)}, "", "")
 	if ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}

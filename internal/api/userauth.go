@@ -114,7 +114,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 			return err
 		case found.Standing == ledger.Welcome:
 			*callerOf(ctx).found = found
-			return nil
+			return prove(ctx, id)
 		case found.Standing == ledger.Banned:
 			return pki.ErrRevoked
 		}

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -76,10 +77,22 @@ func export(ctx context.Context, api *client.Client, desktop, path, format strin
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := publish(f.Name(), path); err != nil {
 		return err
 	}
 	return vfs.OS.SyncDir(filepath.Dir(path))
+}
+
+// publish gives a file a name that nothing has. A file system that cannot rename so, such as NFS, can link.
+func publish(draft, path string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, draft, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) {
+		err = os.Link(draft, path)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists: it appeared during the export, and is untouched", path)
+	}
+	return err
 }
 
 func newDesktopImportCommand() *cobra.Command {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -15,13 +17,16 @@ import (
 
 // At returns a Client that calls only one node, for calls whose meaning depends on the node
 // that takes them. It is the first of c's nodes that can be reached and matches target: a
-// site, a node as SITE/NAME, or if empty, any. If c has none, it looks in the roster. The two Clients share their Transport.
+// site, a node as SITE/NAME, or if empty, any. If that node is not ready to serve, and another of its site is, it is that one.
+// If c has none, it looks in the roster. The two Clients share their Transport.
 func (c *Client) At(ctx context.Context, target string) (pinned *Client, node cluster.Node, err error) {
 	err = c.repeat(ctx, func(func()) error {
 		found, err := c.find(ctx, target)
-		if err != nil && target != "" {
+		if (err != nil || found.unready) && target != "" {
 			if more := c.listed(ctx, target); len(more) > 0 {
-				found, err = newClient(route{c.route.transport, c.route.token, more}, 0).find(ctx, target)
+				if other, failure := newClient(route{c.route.transport, c.route.token, more}, 0).find(ctx, target); err != nil || failure == nil && !other.unready {
+					found, err = other, failure
+				}
 			}
 		}
 		if err == nil {
@@ -67,6 +72,7 @@ func (c *Client) Near(ctx context.Context, desktop string) *Client {
 type sighting struct {
 	address string
 	node    cluster.Node
+	unready bool
 	err     error
 }
 
@@ -82,15 +88,21 @@ func (c *Client) find(ctx context.Context, target string) (sighting, error) {
 		wg.Go(func() { sightings[i] <- c.route.transport.identify(ctx, address) })
 	}
 	var errs []error
+	var first sighting
 	for _, next := range sightings {
 		s := <-next
 		if s.err != nil {
 			errs = append(errs, s.err)
 		} else if matches(target, s.node) {
-			return s, nil
+			if s.unready = target != string(s.node) && c.unready(ctx, s.address); !s.unready {
+				return s, nil
+			}
+			first, target = cmp.Or(first, s), string(s.node.Site())
 		}
 	}
 	switch {
+	case first.unready:
+		return first, nil
 	case ctx.Err() != nil:
 		return sighting{}, ctx.Err()
 	case len(errs) == len(sightings):
@@ -99,6 +111,22 @@ func (c *Client) find(ctx context.Context, target string) (sighting, error) {
 		return sighting{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node of %q can be reached: %w", target, errs[0]))
 	}
 	return sighting{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("none of this client's addresses belongs to %q", target))
+}
+
+// ReadyPath answers 503 while a node is not ready to serve.
+const ReadyPath = "/readyz"
+
+func (c *Client) unready(ctx context.Context, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://driftdesk"+ReadyPath, http.NoBody)
+	if err != nil {
+		return true
+	}
+	response, err := route{c.route.transport, c.route.token, []string{address}}.Do(request)
+	if err != nil {
+		return true
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusServiceUnavailable
 }
 
 func (t *Transport) identify(ctx context.Context, address string) sighting {

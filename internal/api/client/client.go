@@ -19,6 +19,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
@@ -68,12 +69,13 @@ func New(c config.Client, opts ...Option) *Client {
 	return made
 }
 
-// Client returns a Client for passing one caller's calls on. It repeats none, and needs no Close.
-func (t *Transport) Client(token, address string) *Client {
-	key := passage{token, address}
+// Client returns a Client for passing one caller's calls on to a node. It shows the token to no other that answers at the address.
+// It repeats no call, and needs no Close.
+func (t *Transport) Client(token string, node cluster.Node, address string) *Client {
+	key := passage{token, node, address}
 	c, ok := t.clients.Get(key)
 	if !ok {
-		c = newClient(route{t, token, []string{address}}, 0)
+		c = newClient(route{t.only(node), token, []string{address}}, 0)
 		t.clients.Add(key, c)
 	}
 	return c

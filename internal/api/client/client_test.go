@@ -157,9 +157,9 @@ func TestASharedTransportKeepsTokensApartAndRepeatsNothing(t *testing.T) {
 	c.Add("a/n1", node)
 	transport := client.NewTransport(c.Settings.Authority, new(net.Dialer).DialContext)
 	defer transport.Close()
-	good := transport.Client(c.Settings.Token, c.Settings.API[0])
+	good := transport.Client(c.Settings.Token, "a/n1", c.Settings.API[0])
 	require.Equal(t, connect.CodeUnavailable, failure(t, good))
-	require.Equal(t, connect.CodeUnauthenticated, failure(t, transport.Client("other", c.Settings.API[0])))
+	require.Equal(t, connect.CodeUnauthenticated, failure(t, transport.Client("other", "a/n1", c.Settings.API[0])))
 	require.Equal(t, "n1", answerer(t, good))
 }
 

@@ -18,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -51,6 +52,7 @@ type Transport struct {
 	dialer    Dialer
 	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
 	scouts    sync.Map                     // by address, a channel that is closed when some call has a connection to it, or has failed
+	narrowed  sync.Map                     // by node, the Transport that talks to it alone
 
 	mu     sync.Mutex // guards failed
 	failed map[string]time.Time
@@ -59,7 +61,14 @@ type Transport struct {
 // keptClients bounds the Clients that a Transport keeps for passing calls on.
 const keptClients = 128
 
-type passage struct{ token, address string }
+type passage struct {
+	token   string
+	node    cluster.Node
+	address string
+}
+
+// TryAnotherHeader marks an answer of UNAVAILABLE that is due to the node that gave it, and that another node may not give.
+const TryAnotherHeader = "Driftdesk-Try-Another"
 
 // NewTransport returns a Transport that talks only to nodes that the authority certified.
 func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
@@ -77,7 +86,28 @@ func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
 }
 
 // Close ends the connections that no call is using.
-func (t *Transport) Close() { t.http.CloseIdleConnections() }
+func (t *Transport) Close() {
+	t.http.CloseIdleConnections()
+	for _, narrow := range t.narrowed.Range {
+		narrow.(*Transport).Close()
+	}
+}
+
+// only returns a Transport with connections of its own, to nothing but the holder of one node's keys.
+func (t *Transport) only(node cluster.Node) *Transport {
+	narrow, ok := t.narrowed.Load(node)
+	if !ok {
+		made := NewTransport(t.authority, t.dialer)
+		made.tls.VerifyConnection = func(state tls.ConnectionState) error {
+			if found := pki.Peer(state); found != node {
+				return fmt.Errorf("the node there is %s, and not %s", found, node)
+			}
+			return nil
+		}
+		narrow, _ = t.narrowed.LoadOrStore(node, made)
+	}
+	return narrow.(*Transport)
+}
 
 func (t *Transport) dial(ctx context.Context, address string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -120,12 +150,16 @@ func (t *Transport) skipSilent(ctx context.Context, addresses []string) []string
 	if err == nil {
 		skipped = slices.Index(addresses, first)
 	}
+	t.rankLast(addresses[:skipped]...)
+	return addresses[skipped:]
+}
+
+func (t *Transport) rankLast(addresses ...string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, address := range addresses[:skipped] {
+	for _, address := range addresses {
 		t.failed[address] = time.Now()
 	}
-	return addresses[skipped:]
 }
 
 // blame turns a failure to talk to address into UNAVAILABLE, unless the caller had given up.
@@ -133,9 +167,7 @@ func (t *Transport) blame(ctx context.Context, address string, err error) error 
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.failed[address] = time.Now()
+	t.rankLast(address)
 	// Connect takes any error that wraps io.EOF for a clean end, so only the text is kept.
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("lost the connection to %s: %s", address, err.Error()))
 }
@@ -173,6 +205,9 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 		attempt.Header.Set("Authorization", "Bearer "+r.token)
 		response, err := r.transport.roundTrip(attempt)
 		if err == nil {
+			if response.Header.Get(TryAnotherHeader) != "" {
+				r.transport.rankLast(address)
+			}
 			response.Body = &blamedBody{response.Body, func(err error) error { return r.transport.blame(ctx, address, err) }}
 			return response, nil
 		}

@@ -158,7 +158,7 @@ func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 	l.stage, l.refusal = over, refusal
 	g.mu.Unlock()
 	if wasOpen {
-		g.cfg.Log.Info("cut a client off", "desktop", desktop, "token", l.token, "reason", refusal.Err())
+		g.cfg.Log.Info("cut a client off", "desktop", desktop, "token", l.token.String(), "reason", refusal.Err())
 	}
 	g.tell(l, refusal)
 }

@@ -140,7 +140,7 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	g.mu.Unlock()
 	switch {
 	case err == nil:
-		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id, "from", l.path.Remote)
+		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id.String(), "from", l.path.Remote)
 		g.tell(l, access.Message{Verb: access.Granted})
 	case !errors.Is(err, ErrUndecided):
 		g.cut(l.ID, desktop, access.Refusal(err))

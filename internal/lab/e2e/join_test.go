@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -380,4 +381,27 @@ func TestRevokingAnOperatorCutsTheirConnections(t *testing.T) {
 	require.NotEqual(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
 	_, err = api.Status(w.soon(), new(apiv1.StatusRequest))
 	require.ErrorContains(t, err, "of operator ana")
+}
+
+func TestAnOpenDiskAndAJoinTokenEndWithTheirCredential(t *testing.T) {
+	w := onLoopback(t)
+	d := w.idle("alice")
+	ana, credential, err := w.api.NewCredential(w.soon(), "ana", pki.Admin, 10*time.Second)
+	require.NoError(t, err)
+	api := client.New(ana)
+	defer api.Close()
+	disk, err := api.OpenDisk(w.soon())
+	require.NoError(t, err)
+	require.NoError(t, disk.Send(&apiv1.OpenDiskRequest{Name: d.name}))
+	_, err = disk.Receive()
+	require.NoError(t, err)
+	invited, err := api.InviteNode(w.soon(), &apiv1.InviteNodeRequest{Node: "north/9", Life: durationpb.New(time.Hour)})
+	require.NoError(t, err)
+	require.Equal(t, credential.GetExpires().AsTime(), invited.GetExpires().AsTime())
+
+	for err == nil {
+		_, err = disk.Receive()
+	}
+	require.NotEqual(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
+	require.True(t, time.Now().After(credential.GetExpires().AsTime()))
 }

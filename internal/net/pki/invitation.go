@@ -17,7 +17,7 @@ import (
 
 // A join token is, after the prefix and in URL-safe base64:
 //
-//	fingerprint:20  expires:4  NODE SP BY SP ADDRESS  seal:16
+//	fingerprint:20  expires:4  NODE SP BY "#" CREDENTIAL SP ADDRESS  seal:16
 //
 // The seal is an HMAC of the rest and of the signer's name, under a key derived from the cluster's.
 const (
@@ -38,12 +38,14 @@ type Invitation struct {
 	By      string    // the operator
 	Address string    // of the signer's API
 	Expires time.Time // kept to the second
+
+	Credential CredentialID // with which the operator asked for it
 }
 
 // Invite returns a join token that only the given signer will accept. It sets the invitation's Cluster.
 func (a *Authority) Invite(signer cluster.Node, i Invitation) string {
 	fingerprint := a.trust.Fingerprint()
-	body := fmt.Appendf(appendExpiry(fingerprint[:], i.Expires), "%s %s %s", i.Node, i.By, i.Address)
+	body := fmt.Appendf(appendExpiry(fingerprint[:], i.Expires), "%s %s#%s %s", i.Node, i.By, i.Credential, i.Address)
 	key := hmac.New(sha256.New, a.key.Seed())
 	key.Write([]byte("driftdesk invitation " + signer))
 	seal := hmac.New(sha256.New, key.Sum(nil))
@@ -55,7 +57,7 @@ func (a *Authority) Invite(signer cluster.Node, i Invitation) string {
 func (a *Authority) CheckInvitation(signer cluster.Node, token string) (Invitation, error) {
 	i, err := ParseInvitation(token)
 	if err == nil && !hmac.Equal([]byte(token), []byte(a.Invite(signer, i))) {
-		return Invitation{}, fmt.Errorf("the join token was not made by %s, or was changed when it was copied", signer)
+		return Invitation{}, fmt.Errorf("the join token was not made by %s on its present release, or was changed when it was copied", signer)
 	}
 	return i, err
 }
@@ -76,7 +78,8 @@ func ParseInvitation(token string) (Invitation, error) {
 		return Invitation{}, malformed
 	}
 	expires := binary.BigEndian.Uint32(body[invitationHead-expirySize:])
-	return Invitation{Fingerprint(body), cluster.Node(words[0]), words[1], words[2], time.Unix(int64(expires), 0)}, nil
+	by, credential, _ := strings.Cut(words[1], "#")
+	return Invitation{Fingerprint(body), cluster.Node(words[0]), by, words[2], time.Unix(int64(expires), 0), CredentialID(credential)}, nil
 }
 
 // FetchTrust gets the certificate of the invitation's cluster from its signer, and sends nothing.

@@ -13,7 +13,7 @@ import (
 func TestAnInvitationIsGoodOnlyAsItsSignerMadeIt(t *testing.T) {
 	authority, _ := newCluster(t)
 	foreign, _ := newCluster(t)
-	want := Invitation{authority.Trust().Fingerprint(), "b/1", "ana", "[::1]:7401", time.Unix(2e9, 0)}
+	want := Invitation{authority.Trust().Fingerprint(), "b/1", "ana", "[::1]:7401", time.Unix(2e9, 0), "hers"}
 	token := authority.Invite("a/1", want)
 	got, err := authority.CheckInvitation("a/1", token)
 	require.NoError(t, err)

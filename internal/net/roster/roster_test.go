@@ -64,7 +64,7 @@ func (r *rig) signer(node cluster.Node) Signer {
 }
 
 func (r *rig) invite(s Signer, node cluster.Node) string {
-	token, err := s.Invite(node, "ana", time.Now().Add(time.Hour))
+	token, err := s.Invite(node, r.admin, time.Now().Add(time.Hour))
 	require.NoError(r, err)
 	return token
 }
@@ -146,10 +146,21 @@ func TestBadApplicantsAreRefused(t *testing.T) {
 		_, err := s.Enrol(r.invite(s, "a/2"), a)
 		require.ErrorContains(t, err, want)
 	}
-	late, err := s.Invite("a/2", "ana", time.Now())
+	late, err := s.Invite("a/2", r.admin, time.Now())
 	require.NoError(t, err)
 	_, err = s.Enrol(late, r.applicant("a/2"))
 	require.ErrorContains(t, err, "it expired")
+	require.Len(t, s.book.View().Members, 1)
+}
+
+func TestAJoinTokenDiesWithTheCredentialThatMadeIt(t *testing.T) {
+	r := newRig(t, "a/1")
+	s := r.signer("a/1")
+	token := r.invite(s, "a/2")
+	_, err := s.Revoke(r.admin.Name, "", "bo", s.Now())
+	require.NoError(t, err)
+	_, err = s.Enrol(token, r.applicant("a/2"))
+	require.ErrorContains(t, err, "has been revoked")
 	require.Len(t, s.book.View().Members, 1)
 }
 

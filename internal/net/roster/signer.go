@@ -100,13 +100,13 @@ func (s Signer) change(decide func(*View) ([]fact, error)) error {
 	return s.book.add(sign(s.authority, all...))
 }
 
-// Invite returns a token with which a machine can join under the name, through this node.
-func (s Signer) Invite(node cluster.Node, by string, expires time.Time) (string, error) {
+// Invite returns a token with which a machine can join under the name, through this node, until the operator's credential is revoked.
+func (s Signer) Invite(node cluster.Node, by pki.Operator, expires time.Time) (string, error) {
 	v := s.book.View()
 	if err := v.checkFree(node); err != nil {
 		return "", err
 	}
-	return s.authority.Invite(s.self, pki.Invitation{Node: node, By: by, Address: v.Members[s.self].API, Expires: expires}), nil
+	return s.authority.Invite(s.self, pki.Invitation{Node: node, By: by.Name, Credential: by.TokenID().Credential(), Address: v.Members[s.self].API, Expires: expires}), nil
 }
 
 func (v *View) checkFree(node cluster.Node) error {
@@ -143,6 +143,9 @@ func (s Signer) Enrol(token string, a Applicant) (Grant, error) {
 		return Grant{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	err = s.change(func(v *View) ([]fact, error) {
+		if v.Revoked[invitation.Credential] {
+			return nil, fmt.Errorf("%w: it was made with credential %s of operator %s, which has been revoked", ErrBadToken, invitation.Credential, invitation.By)
+		}
 		if m := v.Members[a.Node]; m.Contact == a.Contact && bytes.Equal(m.TLSKey, a.TLSKey) && !v.Removed(a.Node) {
 			return nil, nil
 		}

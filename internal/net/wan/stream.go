@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/places"
 )
 
 const (
@@ -93,6 +94,9 @@ func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string
 	return conn, nil
 }
 
+// maxStrangers bounds the connections that have yet to prove which node they come from.
+const maxStrangers = 1024
+
 // accept runs until the listener is closed. It outlasts other errors, such as running out of descriptors.
 func (t *Transport) accept() error {
 	for serial := uint64(1); ; serial++ {
@@ -123,7 +127,9 @@ func (t *Transport) serve(tcp *net.TCPConn, serial uint64) {
 	})
 	config.NextProtos = t.protocols(slices.Sorted(maps.Keys(handlers))...)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	leave, _ := t.strangers.Take(places.Neighbourhood(tcp.RemoteAddr().String()), cancel)
 	conn, state, err := t.adopt(ctx, tcp, tls.Server, config)
+	leave()
 	var purpose string
 	if err == nil {
 		purpose, err = t.agree(ctx, conn, state)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/places"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
@@ -65,14 +66,15 @@ type Config struct {
 
 // A Transport is one node's end of its links to the others. Its methods are safe for concurrent use.
 type Transport struct {
-	config   Config
-	self     cluster.Node
-	tcp      *net.TCPListener
-	udp      *net.UDPConn
-	names    *resolve.Resolver // resolve.System, but for tests
-	version  int               // Version, but for tests
-	silence  time.Duration     // see maxSilence
-	warnings rate.Sometimes
+	config    Config
+	self      cluster.Node
+	tcp       *net.TCPListener
+	udp       *net.UDPConn
+	names     *resolve.Resolver    // resolve.System, but for tests
+	strangers *places.Pool[string] // by address
+	version   int                  // Version, but for tests
+	silence   time.Duration        // see maxSilence
+	warnings  rate.Sometimes
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc
@@ -105,9 +107,10 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 	}
 	t := &Transport{
 		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence,
-		warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		peers:    map[cluster.Node]*peer{},
-		handlers: map[string]handler{},
+		strangers: places.New[string](maxStrangers+1, maxStrangers),
+		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		peers:     map[cluster.Node]*peer{},
+		handlers:  map[string]handler{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for lane, spec := range orderedLanes {

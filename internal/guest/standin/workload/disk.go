@@ -21,6 +21,7 @@ type diskState struct {
 	Used     int     // slots; zero until the superblock has been read
 	Reserved int     // slots, as the superblock has it; zero until the disk is formatted
 	Lent     int     `cbor:",omitempty"` // the first slot of the extent that belongs to services, or zero
+	Sought   int     `cbor:",omitempty"` // the extents of the next Layout to try, while a disk that names none is mounted
 	Writes   float64 // blocks due; negative after a write that was larger than that
 	Reads    float64
 	Turn     uint8 // rotates writes, reads, the job and spreads, so that none starves
@@ -102,18 +103,6 @@ func (w *Workload) scheduleRequests(elapsed time.Duration) {
 	accrue(&d.Reads, p.DiskReadKiBS)
 }
 
-func (w *Workload) mount() *Batch {
-	d := &w.s.Disk
-	b := &Batch{Requests: []Request{d.Layout.run(0, 1)}}
-	b.commit = func() (err error) {
-		d.Reserved, d.Lent, err = d.Layout.decodeSuperblock(b.Requests[0].Data)
-		d.Used = max(d.Reserved, firstSlot)
-		w.stagger()
-		return err
-	}
-	return b
-}
-
 // stagger delays the first write and read by random parts of a request, so that desktops
 // that boot together do not all use their disks together.
 func (w *Workload) stagger() {
@@ -133,8 +122,8 @@ func (w *Workload) format() *Batch {
 
 func (w *Workload) reserve(slots int) *Batch {
 	d := &w.s.Disk
-	r, lent := d.Layout.run(0, 1), d.Lent
-	r.Write, r.fill = true, func(_ int, p []byte) { encodeSuperblock(p, slots, lent) }
+	r, layout, lent := d.Layout.run(0, 1), d.Layout, d.Lent
+	r.Write, r.fill = true, func(_ int, p []byte) { layout.encodeSuperblock(p, slots, lent) }
 	return &Batch{[]Request{r}, func() error { d.Reserved = slots; return nil }}
 }
 

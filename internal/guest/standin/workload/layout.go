@@ -12,7 +12,8 @@ import (
 const ExtentBlocks = 256
 
 // Slot 0 is block 0, the superblock: superMagic, a byte of version, a big-endian uint64 count of
-// reserved slots, and another that is the first slot lent to services, or zero.
+// reserved slots, another that is the first slot lent to services, or zero, and a third that is the
+// blocks of its Layout, which stay as they are when the disk grows. That is zero on a disk of an earlier release.
 // No slot beyond those reserved is written once there is a superblock,
 // so a desktop that has lost its memory still knows every block that it may have written.
 const (
@@ -24,7 +25,7 @@ const (
 // A Layout places a desktop's overlay on its disk. The overlay is a row of
 // slots, one block each, that are used in order and scattered in extents.
 type Layout struct {
-	Blocks int // of the whole disk
+	Blocks int // of the whole disk, when it was formatted
 }
 
 // slots returns how many there is room for.
@@ -61,9 +62,19 @@ func (l Layout) runs(first, end int) (requests []Request, next int) {
 	return requests, first
 }
 
-func encodeSuperblock(p []byte, reserved, lent int) {
+func (l Layout) encodeSuperblock(p []byte, reserved, lent int) {
 	head := binary.BigEndian.AppendUint64(append([]byte(superMagic), superVersion), uint64(reserved))
-	copy(p, binary.BigEndian.AppendUint64(head, uint64(lent)))
+	copy(p, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(head, uint64(lent)), uint64(l.Blocks)))
+}
+
+// recorded returns the Layout that a superblock names, if it names one that fits in this one. Otherwise it returns this one.
+func (l Layout) recorded(p []byte) (_ Layout, ok bool) {
+	if rest, formatted := bytes.CutPrefix(p, []byte(superMagic)); formatted {
+		if blocks := binary.BigEndian.Uint64(rest[17:]); blocks > 0 && blocks <= uint64(l.Blocks) {
+			return Layout{int(blocks)}, true
+		}
+	}
+	return l, false
 }
 
 // decodeSuperblock returns the slots reserved, which is none for a disk that was never formatted, and the first that is lent.

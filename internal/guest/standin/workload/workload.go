@@ -117,7 +117,8 @@ func (w *Workload) check() error {
 		ascending(0, disk.Used, disk.Layout.slots()) && ascending(0, disk.Reserved, disk.Layout.slots()) &&
 		ascending(0, s.Palette.Filled, disk.Layout.slots(), pages(MaxSizeMiB)) &&
 		s.Palette.BaseBlocks >= 0 && s.Palette.FillMix.valid()
-	ok = ok && ascending(0, s.Memory.Lent, w.pages-firstPage-1) && (disk.Lent == 0 || ascending(firstSlot, disk.Lent, disk.Used-ExtentBlocks))
+	ok = ok && ascending(0, s.Memory.Lent, w.pages-firstPage-1) && ascending(0, disk.Sought, disk.Layout.Blocks/ExtentBlocks) &&
+		(disk.Lent == 0 || disk.Sought > 0 && disk.Used == 0 && disk.Lent > 0 || ascending(firstSlot, disk.Lent, disk.Used-ExtentBlocks))
 	if t := s.Task; ok && t != nil {
 		ok = t.Pages.within(w.pages-firstPage) && t.Slots.within(max(disk.Used-firstSlot, 0)) && t.Read >= 0
 	}

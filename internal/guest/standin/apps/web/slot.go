@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 )
 
 // The app's disk is two slots, which saves use in turn. A save that is cut short fails its
@@ -14,7 +16,7 @@ import (
 //
 //	magic | version (1) | XXH3 of the rest (8) | revision (8) | length (4) | text
 const (
-	slotMagic   = "DDNOTES"
+	slotMagic   = workload.SavedMagic
 	slotVersion = 1
 
 	checksumAt = len(slotMagic) + 1
@@ -23,7 +25,7 @@ const (
 	textAt     = lengthAt + 4
 
 	slots    = 2
-	slotSize = 64 << 10
+	slotSize = workload.SaveBytes
 	capacity = 60 << 10 // bytes of text
 )
 

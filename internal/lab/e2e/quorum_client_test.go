@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+)
+
+func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice")
+	w.hit(w.Kill, "south/2", "south/3")
+	settings := w.admin
+	settings.API = []string{w.nodes["south/1"].APIListen}
+	alone := client.New(settings, client.WithPatience(0))
+	defer alone.Close()
+	show := &apiv1.GetDesktopRequest{Name: "alice"}
+	w.eventually(func(c *assert.CollectT) {
+		_, err := alone.GetDesktop(w.soon(), show)
+		assert.ErrorContains(c, err, "not in touch with a majority")
+	})
+
+	settings.API = append(settings.API, w.nodes["north/1"].APIListen)
+	api := client.New(settings)
+	defer api.Close()
+	_, err := api.GetDesktop(w.soon(), show)
+	require.NoError(t, err)
+}
