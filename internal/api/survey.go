@@ -35,6 +35,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	switch awaited := agent.Awaited(); {
 	case agent.Current():
 		status.Leader = string(agent.Leader())
+	case agent.Bereft() && len(awaited) == 0:
+		alarm("%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
+			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
 	case len(awaited) > 0:
 		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
 	default:
@@ -44,6 +47,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("%s cannot write to its disk: %v", s.self, err)
 	}
 	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
+	status.Alarms = append(status.Alarms, s.asideAlarms()...)
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{

@@ -36,6 +36,6 @@ A node that has been removed or declared lost exits with 3, and need not be star
 		},
 	}
 	path = nodeFileFlag(cmd)
-	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand())
+	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand())
 	return cmd
 }

@@ -85,6 +85,11 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}
+	unclaim, err := n.claimFolders()
+	if err != nil {
+		return err
+	}
+	defer unclaim()
 	if n.witness, err = openWitness(cfg.DataDir, cfg.RunDir); err != nil {
 		return err
 	}
@@ -248,8 +253,8 @@ func (n *node) open(ctx context.Context) error {
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"),
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
-		Boot:     func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,
+		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
+		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,
 	})
 	if err != nil {
 		return err
@@ -278,13 +283,14 @@ func (n *node) open(ctx context.Context) error {
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
 	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
-		Read: handle.Read, ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
+		Read: handle.Read, Aside: handle.Agent.AsideLayers, ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil
 }
 
 func (n *node) admitted() {
 	var err error
+	n.site.Go(n.markServed, func() {})
 	n.site.Go(func() { err = n.witness.attest(n.reserve.FS(vfs.OS)) }, func() {
 		if err != nil {
 			n.log.Error("if this daemon is restarted, its desktops will be too", "error", err)

@@ -70,12 +70,15 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 		return
 	}
 	var err error
-	if s.log, err = parseLog(s.Log); err != nil {
+	if s.log, err = parseLog(s.Log); err == nil && s.log.leavesOut(m.cfg.Nodes...) {
+		err = errForeign
+	}
+	if err != nil {
 		m.cfg.Log.Warn("a node sent a ledger that cannot be read", "node", from, "error", err)
 		return
 	}
 	m.census.answers[from] = s
-	if m.raft == nil && len(m.Awaited()) == 0 {
+	if m.raft == nil && len(m.Awaited()) == 0 && !m.Bereft() {
 		log, _ := m.newest()
 		m.admit(log)
 	}

@@ -38,12 +38,16 @@ func (l *logImage) last() (term, index uint64) {
 	return l.snapshot.GetMetadata().GetTerm(), l.snapshot.GetMetadata().GetIndex()
 }
 
-// voters returns every node that votes at the snapshot or is made a voter after it.
+// voters returns every node that votes at the snapshot or is made a voter after it, unless it is known to have lost its vote since.
 func (l *logImage) voters() []uint64 {
 	ids := slices.Clone(l.snapshot.GetMetadata().GetConfState().GetVoters())
 	for _, e := range l.entries {
-		if c := confChange(e); c != nil && c.GetType() == pb.ConfChangeAddNode {
+		switch c := confChange(e); {
+		case c == nil:
+		case c.GetType() == pb.ConfChangeAddNode:
 			ids = append(ids, c.GetNodeId())
+		case e.GetIndex() <= l.hard.GetCommit():
+			ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == c.GetNodeId() })
 		}
 	}
 	slices.Sort(ids)

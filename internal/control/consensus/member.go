@@ -84,6 +84,9 @@ type Config struct {
 	// Intact means that the file is known to hold all that this node has ever acknowledged (X2).
 	Intact bool
 
+	// Served means that the node has had a log before, so that it must not found a new one (L4).
+	Served bool
+
 	// Admitted is called once, when the file is fit to be trusted.
 	Admitted func()
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,7 @@ type storage struct {
 	memory        *raft.MemoryStorage
 	snapshotIndex uint64
 	file          *record.Log // nil until first written; the worker's while busy
+	lost          bool        // the node has had a log, and the file no longer holds it
 
 	unwritten [][]byte
 	rewrite   bool     // the file must be replaced, not appended to
@@ -28,28 +30,23 @@ type storage struct {
 	err       error // of the last write
 }
 
-// openStorage reads the file. If it is missing or damaged, the log is that of a new site.
+// openStorage reads the file. If it is missing, damaged or another site's, the log is that of a new site.
 func openStorage(cfg Config) (s *storage, found bool, err error) {
-	var records [][]byte
-	file, err := record.Open(cfg.FS, cfg.Path, func(r record.Record) error {
-		records = append(records, r.Head)
-		return nil
-	})
-	log := cfg.firstLog()
-	switch {
-	case errors.Is(err, record.ErrDamaged):
-		cfg.Log.Error("the ledger's file is damaged, and will be copied from the other nodes", "error", err)
-	case err != nil:
-		return nil, false, fmt.Errorf("open the ledger: %w", err)
-	case len(records) > 0:
-		if log, err = parseLog(records); err != nil {
-			return nil, false, errors.Join(fmt.Errorf("read the ledger %s: %w", cfg.Path, err), file.Close())
-		}
-		found = true
+	file, log, err := readLog(cfg.FS, cfg.Path)
+	if log != nil && len(cfg.Founders) > 0 && log.leavesOut(cfg.Nodes...) {
+		file, log, err = nil, nil, errors.Join(errForeign, file.Close())
 	}
-	s = &storage{cfg: cfg, file: file}
-	s.load(log)
-	return s, found, nil
+	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, errForeign)
+	if unusable {
+		cfg.Log.Error("the ledger's file is damaged, and will be copied from the other nodes", "error", err, "kept", cfg.Path+unusableSuffix)
+		err = keepUnusable(cfg.FS, cfg.Path)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	s = &storage{cfg: cfg, file: file, lost: log == nil && (cfg.Served || unusable)}
+	s.load(cmp.Or(log, cfg.firstLog()))
+	return s, log != nil, nil
 }
 
 func (s *storage) load(log *logImage) {
@@ -104,6 +101,7 @@ func (s *storage) compact(index uint64, conf *pb.ConfState, state []byte) error 
 		return fmt.Errorf("snapshot the ledger: %w", err)
 	}
 	s.snapshotIndex, s.rewrite = index, true
+	s.whenDurable(func() {}) // an idle ledger writes nothing else, and a census reads the group from the file
 	kept := s.cfg.SnapshotEvery / keptPart
 	if first, _ := s.memory.FirstIndex(); index > first+kept {
 		return s.memory.Compact(index - kept)

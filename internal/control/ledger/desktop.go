@@ -91,6 +91,9 @@ type Desktop struct {
 	// Salvage lets the next failover take the best disk that it can find. Only an operator sets it.
 	Salvage bool
 
+	// Salvaged is the latest epoch that such a failover began. A damaged copy from before may hold writes that no other has.
+	Salvaged cluster.Epoch `cbor:",omitempty"`
+
 	// Rot is a block of the host's copy that no other replica has supplied. Forfeited is an operator's leave to do without it.
 	Rot       store.RotError `cbor:",omitzero"`
 	Forfeited bool           `cbor:",omitempty"`

@@ -27,6 +27,9 @@ type Erasure struct {
 	Sites []cluster.Site `cbor:",omitempty"` // others, each of which answers for all its nodes; sorted
 	Lost  []string       `cbor:",omitempty"` // nodes and sites that were declared lost before they had answered
 
+	// Ended means that the desktop can no longer be restored, so that the copies which have been set aside go as well.
+	Ended bool `cbor:",omitempty"`
+
 	// Layer, unless it is Absent, is the desktop's private layer, which goes as well.
 	Layer page.Hash `cbor:",omitzero"`
 }
@@ -105,6 +108,9 @@ func (t *txn) track(old, d *Desktop) {
 	held, kept := slices.Concat(old.Former, old.Copies()), d.Copies()
 	if d.Former = nil; old.Spec.ID != d.Spec.ID || d.Presence == Deleted {
 		t.end(old, d, held)
+		if t.Version >= GuardedSince && d.Presence == Deleted && (old.Presence != Deleted || old.Spec.ID != d.Spec.ID) {
+			t.eraseAside(d.Name, d.Spec.ID)
+		}
 		return
 	}
 	former := slices.DeleteFunc(held, func(n cluster.Node) bool { return slices.Contains(kept, n) })

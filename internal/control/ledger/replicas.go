@@ -184,6 +184,9 @@ func (c Assign) apply(t *txn) error {
 		if d.Salvage {
 			d.Floor = store.Position{}
 		}
+		if d.Salvage && t.Version >= GuardedSince {
+			d.Salvaged = d.Epoch
+		}
 		d.Host, d.Replicas[i], d.Term.Index, d.Salvage = c.Host, c.Host, t.Index, false
 		d.Shunned, d.Crowded = nil, !d.Stopped && !t.CanBoot(c.Host.Node, d)
 		d.skipIfThere(t.now)

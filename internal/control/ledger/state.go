@@ -56,6 +56,8 @@ type State struct {
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
+	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
+
 	speaks int // the version of this daemon
 
 	// Derived from Desktops and Claims.

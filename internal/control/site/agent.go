@@ -62,6 +62,9 @@ type Config struct {
 	Intact  bool
 	Adopted []guest.Control
 
+	// Served means that Admitted has been called for this node before, whatever has become of Dir since.
+	Served bool
+
 	// Send carries one of Messages to another node, or loses it.
 	Send func(to cluster.Node, msg any)
 
@@ -108,6 +111,9 @@ type Agent struct {
 	nameSync        nameSync
 	orderRunner     *orderRunner
 	reaper          *reaper
+	asides          *asides
+	unlabelled      []Label // the first is being written
+	swept           bool    // every folder that the daemon found is in use, or on its way out
 	vitals          *vitals
 	space           ledger.Space // as last measured
 	standing        *standing
@@ -147,16 +153,28 @@ func Open(cfg Config) (*Agent, error) {
 	if a.standing, err = newStanding(a); err != nil {
 		return nil, err
 	}
+	if a.asides, err = openAsides(a); err != nil {
+		return nil, err
+	}
+	folders, err := cfg.FS.List(a.desktopsDir())
+	if err != nil {
+		return nil, err
+	}
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
-		Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
+		Served: cfg.Served || len(folders) > 0, Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err
 }
 
 // LedgerPath returns the ledger's file in a data folder.
 func LedgerPath(dir string) string { return path.Join(dir, "ledger") }
+
+// LedgerLeavesOut reports whether a data folder has a sound ledger of a group that the node is not in. It blocks.
+func LedgerLeavesOut(fs vfs.FS, dir string, node cluster.Node) bool {
+	return consensus.LeavesOut(fs, LedgerPath(dir), node)
+}
 
 // Start begins to take part in the site.
 func (a *Agent) Start() {
@@ -342,6 +360,7 @@ func (a *Agent) changed(names []string) {
 	a.nameSync.follow()
 	a.orderRunner.follow()
 	a.reaper.follow()
+	a.asides.follow()
 	if len(a.ledger.Revoked.Owed) > 0 {
 		a.announceAlarm.In(announceRepeat)
 	}

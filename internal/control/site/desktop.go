@@ -37,6 +37,7 @@ type desktop struct {
 	replicaID string // the Spec.ID that it belongs to
 	diskBytes int64  // the DiskBytes that it was opened with
 	unlisted  bool   // the ledger has been told that it is damaged
+	label     *Label // that its folder has been given
 
 	host
 	boot
@@ -77,6 +78,7 @@ func (d *desktop) reconcile() {
 		d.syncArrival()
 		d.syncMachine()
 		d.syncReplica()
+		d.syncLabel()
 		d.syncCheckpoint()
 		d.syncWriter()
 		d.syncBoot()
@@ -144,10 +146,13 @@ func (d *desktop) syncReplica() {
 		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
 	case d.checkpoints.busy:
 	case d.replica.Damaged() || (!wanted || d.replicaID != rec.Spec.ID) && d.retiring == nil:
-		r, dir := d.replica, d.Dir(d.name, d.replicaID)
-		d.replica, d.unlisted, d.checkpoints, d.removing[dir] = nil, false, checkpoints{}, true
+		r, dir, doubt := d.replica, d.Dir(d.name, d.replicaID), ledger.Damaged
+		if !wanted || d.replicaID != rec.Spec.ID {
+			doubt = d.ledger.Doubts(d.cfg.Self.Node, d.name, d.replicaID)
+		}
+		d.replica, d.unlisted, d.label, d.checkpoints, d.removing[dir] = nil, false, nil, checkpoints{}, true
 		d.again = true
-		r.Close(func() { d.remove(d.name, dir) })
+		r.Close(func() { d.remove(rec, dir, doubt) })
 	case d.diskBytes != rec.Spec.DiskBytes && d.retiring == nil: // it has grown, and is opened again
 		r, dir := d.replica, d.Dir(d.name, d.replicaID)
 		d.replica, d.removing[dir] = nil, true
@@ -183,18 +188,29 @@ func (d *desktop) replicaFits() bool {
 // sealedOff reports whether the replica must stay as it was at the pause, for a process that has yet to end.
 func (d *desktop) sealedOff() bool { return d.retiring != nil && d.record.Presence != ledger.Resident }
 
-// remove deletes a desktop's folder, however long that takes. The replica in it is closed, and no other opens there meanwhile.
-func (a *Agent) remove(name, dir string) {
+// remove deletes a desktop's folder, or with a doubt sets it aside, however long that takes. The record is its name's.
+// The replica in it is closed, and no other opens there meanwhile.
+func (a *Agent) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
+	var moved *asideCopy
 	var err error
 	a.removing[dir] = true
-	a.cfg.Loop.Go(func() { err = a.removeFolder(dir) }, func() {
+	a.cfg.Loop.Go(func() {
+		if doubt == "" {
+			err = a.removeFolder(dir)
+		} else {
+			moved, err = a.asides.move(dir, doubt, rec)
+		}
+	}, func() {
+		if moved != nil {
+			a.asides.add(*moved)
+		}
 		if err != nil {
-			a.cfg.Log.Error("cannot remove a replica", "desktop", name, "error", err)
-			a.cfg.Loop.After(retryRemoval, func() { a.remove(name, dir) })
+			a.cfg.Log.Error("cannot remove a replica", "desktop", rec.Name, "error", err)
+			a.cfg.Loop.After(retryRemoval, func() { a.remove(rec, dir, doubt) })
 			return
 		}
 		delete(a.removing, dir)
-		a.desktop(name).reconcile()
+		a.desktop(rec.Name).reconcile()
 	})
 }
 
@@ -206,18 +222,22 @@ func (a *Agent) removeFolder(dir string) error {
 	return cmp.Or(a.cfg.SpillFS.RemoveAll(a.spillDir(dir)), a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(a.desktopsDir()))
 }
 
-// sweep removes the folders that the ledger gave up while this node was away.
-// One that the ledger has never heard of is left for an operator.
+// sweep removes the folders that the ledger gave up while this node was away, and sets aside the others that it does not want (D7).
 func (a *Agent) sweep() {
 	var folders []string
-	a.cfg.Loop.Go(func() { folders, _ = a.cfg.FS.List(a.desktopsDir()) }, func() {
+	var err error
+	a.cfg.Loop.Go(func() { folders, err = a.cfg.FS.List(a.desktopsDir()) }, func() {
+		if a.joined == 0 {
+			return
+		}
+		if a.swept = err == nil; err != nil {
+			a.cfg.Loop.After(retryRemoval, a.sweep)
+		}
 		for _, folder := range folders {
 			name, id := SplitFolder(folder)
-			switch rec, d := a.ledger.Desktop(name), a.desktops[name]; {
-			case rec.Presence == ledger.Unknown:
-				a.cfg.Log.Warn("the ledger knows nothing of a folder, which is left alone", "folder", path.Join(a.desktopsDir(), folder))
-			case !a.removing[a.Dir(name, id)] && (d == nil || d.replica == nil || d.replicaID != id):
-				a.remove(name, a.Dir(name, id))
+			dir := path.Join(a.desktopsDir(), folder)
+			if d := a.desktops[name]; name != "" && !a.removing[dir] && (d == nil || d.replica == nil || d.replicaID != id) {
+				a.remove(a.ledger.Desktop(name), dir, a.ledger.Doubts(a.cfg.Self.Node, name, id))
 			}
 		}
 	})

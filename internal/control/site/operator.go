@@ -20,6 +20,9 @@ func (a *Agent) Votes(node cluster.Node) bool { return a.member.Votes(node) }
 // Awaited returns the nodes that this one must hear from before it may take part in the ledger (L3).
 func (a *Agent) Awaited() []cluster.Node { return a.member.Awaited() }
 
+// Bereft reports whether this node has lost its ledger, and waits since no node that answers has one (L4).
+func (a *Agent) Bereft() bool { return a.member.Bereft() }
+
 // Unsettled returns for how long this node has known of a desktop's open attempt or failover.
 func (a *Agent) Unsettled(name string) time.Duration {
 	if e := a.tasks[name]; e != nil {
@@ -61,7 +64,7 @@ type Recovery struct {
 // PlanRecovery changes nothing. It returns nil if every voter has answered the survey.
 func (a *Agent) PlanRecovery() (*Recovery, error) {
 	survivors, silentVoters, voters := a.member.Survivors()
-	if silentVoters == 0 {
+	if silentVoters == 0 && !a.Bereft() {
 		return nil, nil
 	}
 	scratch := ledger.New(ledger.Config{Self: a.cfg.Self, Loop: a.cfg.Loop, Changed: func([]string) {}})

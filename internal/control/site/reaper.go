@@ -114,7 +114,7 @@ func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s
 func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	rec, d, dir := s.ledger.Desktop(e.Name), s.desktops[e.Name], s.Dir(e.Name, e.ID)
 	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.cfg.Self.Node)
-	if !wanted && (s.removing[dir] || d != nil && d.replica != nil && d.replicaID == e.ID) {
+	if !wanted && (!s.swept || s.removing[dir] || d != nil && d.replica != nil && d.replicaID == e.ID || s.asides.holdsUp(e)) {
 		return
 	}
 	c.busy, s.busy = true, s.busy+1
@@ -150,7 +150,9 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 		proposeOnce(s.Agent, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
 	} else if !s.ledger.Heeded(p.Sighting) {
 		proposeOnce(s.Agent, ledger.Purge(p), nil)
-	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); len(e.Nodes) == 0 {
+	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); p.Deleted && !e.Ended && len(s.ledger.KeepingAside(p.Name, p.ID)) > 0 {
+		proposeOnce(s.Agent, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
+	} else if len(e.Nodes) == 0 {
 		s.Send(from, Purged(p))
 	}
 }

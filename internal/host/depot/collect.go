@@ -67,7 +67,7 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
 func (c *Maintainer) Erase(layer page.Hash) error {
 	since, needed := time.Now(), false
-	if !c.Read(func(state *ledger.State) { needed = state.Needed()[layer] }) {
+	if !c.Read(func(state *ledger.State) { all, _ := c.needed(state); needed = all[layer] }) {
 		return errors.New("the node is out of touch with its site")
 	} else if needed {
 		return nil
@@ -78,8 +78,20 @@ func (c *Maintainer) Erase(layer page.Hash) error {
 // unneeded returns those of the layers that the site is known not to need, and the sites that were declared lost.
 func (c *Maintainer) unneeded(layers []page.Hash) (unneeded []page.Hash, lost map[cluster.Site]bool) {
 	c.Read(func(state *ledger.State) {
-		needed := state.Needed()
-		unneeded, lost = slices.DeleteFunc(layers, func(layer page.Hash) bool { return needed[layer] }), maps.Clone(state.LostSites)
+		needed, unknown := c.needed(state)
+		unneeded, lost = slices.DeleteFunc(layers, func(layer page.Hash) bool { return unknown || needed[layer] }), maps.Clone(state.LostSites)
 	})
 	return unneeded, lost
+}
+
+// needed adds what the copies that are set aside need to what the site does. It is called inside Read.
+func (c *Maintainer) needed(state *ledger.State) (needed map[page.Hash]bool, unknown bool) {
+	if needed = state.Needed(); c.Aside == nil {
+		return needed, false
+	}
+	layers, unknown := c.Aside()
+	for _, layer := range layers {
+		needed[layer] = true
+	}
+	return needed, unknown
 }

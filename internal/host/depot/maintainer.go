@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
@@ -19,6 +20,9 @@ const scrubRate = 16 << 20
 type Care struct {
 	// Read calls f with the site's ledger and reports true, unless this node's copy may be out of date.
 	Read func(f func(*ledger.State)) bool
+
+	// Aside, unless it is nil, returns the layers of the copies that the node has set aside, and whether some copy may need any. It is called inside Read.
+	Aside func() (layers []page.Hash, unknown bool)
 
 	ScrubEvery   time.Duration // on average, from the end of one pass to the start of the next
 	CollectAfter time.Duration // for which a layer must have been neither needed nor held

@@ -68,7 +68,7 @@ func openDaemon(n *node) (*daemon, error) {
 		SpillFS: n.ram, SpillDir: "spills",
 		Intact: n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
-		Admitted: func() { n.witness = true },
+		Served: n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
 	return d, err
 }

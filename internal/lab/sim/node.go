@@ -32,6 +32,7 @@ type node struct {
 	on          bool
 	incarnation cluster.Incarnation
 	witness     bool    // a daemon of this incarnation has been admitted (X2)
+	hasServed   bool    // as has one of any
 	daemon      *daemon // nil while none runs
 	guests      []*process
 	frozen      bool // with all its processes

@@ -188,6 +188,9 @@ func (w *world) litter() error {
 		}
 		var want []string
 		for _, d := range w.desktops {
+			if aside := n.aside(d); len(aside) > 0 && !n.rolledBack && !w.doubtful {
+				return fmt.Errorf("%s has set %v aside", n, aside)
+			}
 			if d.exists() && slices.Contains(d.record.Copies(), n.name) {
 				want = append(want, path.Base(n.daemon.agent.Dir(d.name, d.id)))
 				if err := d.audit(n); err != nil {

@@ -53,7 +53,11 @@ type world struct {
 	listings map[cluster.Site]listing
 
 	// stormy means that faults may overlap, so that no stop has a bound.
-	stormy  bool
+	stormy bool
+
+	// doubtful means that a script has given nodes cause to keep copies aside.
+	doubtful bool
+
 	faults  []*fault
 	spoiled map[cluster.Site]*node // whose disk has lost something that is not yet repaired
 }

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+var doubts = map[ledger.Doubt]string{
+	ledger.Damaged:  "are damaged, and may be the best that is left",
+	ledger.Unlisted: "its ledger does not list",
+	ledger.Namesake: "belong to earlier desktops of these names",
+}
+
+// asideAlarms names the copies that the site's nodes have set aside. It is called on the loop.
+func (s *server) asideAlarms() []string {
+	state, found := s.Site.Agent.State(), findings{}
+	asides := map[cluster.Node][]ledger.Aside{}
+	maps.Copy(asides, state.Asides)
+	asides[s.self] = s.Site.Agent.Aside()
+	for node, copies := range asides {
+		for _, c := range copies {
+			if !state.LockedOut(node) {
+				found.add(fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
+					"save one with 'driftdesk node export', or remove it)", node, doubts[c.Doubt]), c.Name)
+			}
+		}
+	}
+	return found.sentences()
+}

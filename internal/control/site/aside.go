@@ -1,0 +1,227 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// A node deletes a desktop's folder only if its ledger has a record that it may (D7). Any other that it has no use for becomes
+//
+//	aside/NAME.ID@DOUBT-EPOCH-N
+//
+// where EPOCH is the highest that the ledger then had for the name, and N makes the name new. So setting aside writes no file, and works on a full disk.
+const asideFormat = "%s@%s-%d-%d"
+
+// asideEvery is how often a node that has anything aside looks at it again, since an operator may remove it by hand.
+const asideEvery = time.Second
+
+// An asideCopy is one folder in aside.
+type asideCopy struct {
+	ledger.Aside
+	folder string
+	epoch  cluster.Epoch
+	label  *Label // nil if it has none that can be read
+}
+
+func readAside(fs vfs.FS, dir, folder string) asideCopy {
+	c := asideCopy{folder: folder}
+	was, rest, _ := strings.Cut(folder, "@")
+	doubt, rest, _ := strings.Cut(rest, "-")
+	_, _ = fmt.Sscanf(rest, "%d-", &c.epoch)
+	c.Name, c.ID = SplitFolder(was)
+	c.Doubt = cmp.Or(ledger.Doubt(doubt), ledger.Unlisted)
+	c.label, _ = ReadLabel(fs, path.Join(dir, folder))
+	return c
+}
+
+// asides is the keeper of what a node has set aside. It tells the ledger, and drops a copy once the doubt about it has ended.
+type asides struct {
+	*Agent
+	alarm     *loop.Alarm
+	kept      []asideCopy // by folder; replaced, never changed
+	moves     int         // how many folders have been added to kept
+	dropping  string      // the folder that is being removed
+	busy      bool
+	reporting bool
+}
+
+// openAsides blocks.
+func openAsides(a *Agent) (s *asides, err error) {
+	s = &asides{Agent: a}
+	s.alarm = loop.NewAlarm(a.cfg.Loop, s.work)
+	if err := a.cfg.FS.MkdirAll(s.dir()); err != nil {
+		return nil, err
+	}
+	s.kept, err = s.scan(nil)
+	return s, err
+}
+
+func (s *asides) dir() string { return path.Join(s.cfg.Dir, "aside") }
+
+func (s *asides) find(in []asideCopy, folder string) (int, bool) {
+	return slices.BinarySearchFunc(in, folder, func(c asideCopy, folder string) int { return cmp.Compare(c.folder, folder) })
+}
+
+// scan blocks.
+func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
+	folders, err := s.cfg.FS.List(s.dir())
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return known, err
+	}
+	for _, folder := range folders {
+		if i, ok := s.find(known, folder); ok {
+			found = append(found, known[i])
+		} else {
+			found = append(found, readAside(s.cfg.FS, s.dir(), folder))
+		}
+	}
+	return found, nil
+}
+
+// move sets a folder of desktops aside, durably, and returns nil if there is none. It blocks.
+// The copy is returned once it has moved, even with an error, after which the call must be repeated.
+func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (moved *asideCopy, err error) {
+	fs := s.cfg.FS
+	if err := fs.MkdirAll(s.dir()); err != nil {
+		return nil, err
+	}
+	taken, err := fs.List(s.dir())
+	if err != nil {
+		return nil, err
+	}
+	var folder string
+	for n := 1; n == 1 || slices.Contains(taken, folder); n++ {
+		folder = fmt.Sprintf(asideFormat, path.Base(dir), doubt, rec.Highest, n)
+	}
+	if err = fs.Rename(dir, path.Join(s.dir(), folder)); err == nil {
+		moved = new(readAside(fs, s.dir(), folder))
+		if moved.label == nil && moved.ID == rec.Spec.ID && rec.Spec.DiskBytes > 0 {
+			moved.label = &Label{rec.Name, rec.User, rec.Spec}
+			_ = moved.label.write(fs, path.Join(s.dir(), folder)) // without one, the next daemon keeps all layers
+		}
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.SyncDir(s.desktopsDir()), s.cfg.SpillFS.RemoveAll(s.spillDir(dir)))
+}
+
+// add follows a move.
+func (s *asides) add(c asideCopy) {
+	s.cfg.Log.Warn("a copy of a desktop's disk has been set aside", "folder", path.Join(s.dir(), c.folder))
+	if i, ok := s.find(s.kept, c.folder); !ok {
+		s.kept = slices.Insert(slices.Clone(s.kept), i, c)
+	}
+	s.moves++
+	s.alarm.In(0)
+}
+
+// follow sets the alarm for as long as there is anything to look after.
+func (s *asides) follow() {
+	if s.joined != 0 && len(s.kept)+len(s.ledger.Asides[s.cfg.Self.Node]) > 0 {
+		s.alarm.In(asideEvery)
+	}
+}
+
+func (s *asides) work() {
+	defer s.follow()
+	if !s.Current() {
+		return
+	}
+	if list := s.Aside(); !s.reporting && s.ledger.Version >= ledger.GuardedSince && !slices.Equal(list, s.ledger.Asides[s.cfg.Self.Node]) {
+		s.reporting = true
+		s.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
+	}
+	if s.busy {
+		return
+	}
+	drop := func() error { return nil }
+	if i := slices.IndexFunc(s.kept, s.spent); i >= 0 {
+		c, ended := s.kept[i], s.ledger.Ended(s.kept[i].Name, s.kept[i].ID)
+		s.dropping, drop = c.folder, func() error { return s.drop(c, ended) }
+	}
+	known, moves := s.kept, s.moves
+	var found []asideCopy
+	var err error
+	s.busy = true
+	s.cfg.Loop.Go(func() {
+		if err = drop(); err == nil {
+			found, err = s.scan(known)
+		}
+	}, func() {
+		if s.busy, s.dropping = false, ""; err == nil && moves == s.moves {
+			if s.kept = found; len(found) != len(known) {
+				s.alarm.In(0)
+			}
+		}
+	})
+}
+
+// spent reports whether a copy may go: its desktop has ended, or it was damaged and the disk has been made good without it.
+func (s *asides) spent(c asideCopy) bool {
+	rec, self := s.ledger.Desktop(c.Name), s.cfg.Self.Node
+	switch {
+	case s.ledger.Ended(c.Name, c.ID):
+		return true
+	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.ledger.Orphaned(rec):
+		return false
+	case rec.Presence == ledger.Away:
+		_, whole := s.Checkpoint(c.Name, c.ID)
+		return whole || s.ledger.Doubts(self, c.Name, c.ID) == "" && !slices.Contains(rec.Copies(), self)
+	}
+	// A node that has no room for both copies cannot wait for a third replica.
+	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.ledger.Live(m) }))
+	return rec.Started && !rec.Rotten() && (live == ledger.Replication || live == ledger.Replication-1 && s.space.Short())
+}
+
+// drop blocks. The private layer goes first, since only the label names it.
+func (s *asides) drop(c asideCopy, ended bool) error {
+	if l := c.label; ended && l != nil && l.Private && len(l.Layers) > 0 {
+		if err := s.cfg.Erase(ledger.Erasure{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID}, Layer: l.Layers[len(l.Layers)-1]}); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.cfg.FS.SyncDir(s.dir()))
+}
+
+// holdsUp reports whether this node must yet drop a copy of a desktop, or tell the ledger of it, before it may answer for an erasure.
+func (s *asides) holdsUp(e ledger.Erasure) bool {
+	held := slices.ContainsFunc(s.kept, func(c asideCopy) bool { return c.Name == e.Name && c.ID == e.ID })
+	listed := slices.Contains(s.ledger.KeepingAside(e.Name, e.ID), s.cfg.Self.Node)
+	if held && s.ledger.Ended(e.Name, e.ID) || held != listed && s.ledger.Version >= ledger.GuardedSince {
+		s.alarm.In(0)
+		return true
+	}
+	return false
+}
+
+// Aside returns what this node has set aside, which its ledger may not know of yet.
+func (a *Agent) Aside() (list []ledger.Aside) {
+	for _, c := range a.asides.kept {
+		list = append(list, c.Aside)
+	}
+	return slices.Compact(list)
+}
+
+// AsideLayers returns the layers that the copies which this node has set aside need, and whether some copy does not say.
+func (a *Agent) AsideLayers() (layers []page.Hash, unknown bool) {
+	for _, c := range a.asides.kept {
+		if c.label == nil {
+			unknown = true
+		} else if c.folder != a.asides.dropping {
+			layers = append(layers, c.label.Layers...)
+		}
+	}
+	return layers, unknown
+}

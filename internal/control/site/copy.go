@@ -1,0 +1,37 @@
+package site
+
+import (
+	"path"
+	"strconv"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// OpenCopy opens the best overlay in a desktop's folder that no daemon uses, for reading: its checkpoint if it has a sound one, since
+// a standby's own disk is a mixture of moments, and otherwise what is left of that disk. Unless whole is true, blocks may be old.
+func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (_ *store.Store, whole bool, _ error) {
+	var best *store.Store
+	folders, _ := fs.List(path.Join(dir, "checkpoints"))
+	newest := 0
+	for _, folder := range folders {
+		at := path.Join(dir, "checkpoints", folder)
+		serial, _ := strconv.Atoi(folder)
+		m, err := readManifest(fs, at)
+		if err != nil || serial <= newest {
+			continue
+		}
+		if s, err := store.OpenSnapshot(fs, at, page.Count(diskBytes), m.End); err == nil {
+			if best != nil {
+				_ = best.Close() // it was only read
+			}
+			best, newest = s, serial
+		}
+	}
+	if best != nil {
+		return best, true, nil
+	}
+	s, whole, err := store.Salvage(fs, path.Join(dir, "disk"), page.Count(diskBytes))
+	return s, whole && len(folders) == 0, err
+}

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/node"
+)
+
+func twoSites(t *testing.T) *world {
+	return newWorld(t, testbed.Options{Sites: []testbed.Site{{Name: north, Nodes: 3}, {Name: west, Nodes: 3}}, Loopback: true})
+}
+
+func TestADaemonRefusesFoldersThatAreNotItsOwn(t *testing.T) {
+	w := twoSites(t)
+	alice := w.idle("alice")
+	before := alice.show()
+	host := w.nodes[cluster.Node(before.GetHost())]
+	refused := func(change func(*config.Node), why string) {
+		t.Helper()
+		cfg := w.nodes[desk]
+		cfg.DataDir, cfg.RunDir = t.TempDir(), t.TempDir()
+		change(&cfg)
+		require.ErrorContains(t, node.Run(w.soon(), cfg, slog.New(slog.DiscardHandler), nil), why)
+	}
+	refused(func(cfg *config.Node) { cfg.RunDir = host.RunDir }, "each node needs a run_dir of its own")
+
+	restart := w.hit(w.StopDaemon, host.Name)
+	refused(func(cfg *config.Node) { cfg.RunDir = host.RunDir }, "holds the desktops of node "+string(host.Name))
+	refused(func(cfg *config.Node) { cfg.DataDir = host.DataDir }, "is the data folder of node "+string(host.Name))
+	require.NoError(t, os.Remove(filepath.Join(host.DataDir, "owner"))) // as an earlier release left it
+	refused(func(cfg *config.Node) { cfg.DataDir = host.DataDir }, "its ledger does not have "+string(desk))
+	restart()
+	w.whole()
+	require.Equal(t, before.GetEpoch(), alice.show().GetEpoch())
+}
+
+func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
+	w := twoSites(t)
+	disk := w.idle("alice").open(baseImage(baseKey))
+	disk.scribble()
+	disk.compare()
+	host := w.nodes[cluster.Node(disk.show().GetHost())]
+	w.eventually(func(c *assert.CollectT) {
+		labels, _ := filepath.Glob(filepath.Join(host.DataDir, "desktops", "alice.*", "label"))
+		assert.Len(c, labels, 1)
+	})
+	restart := w.hit(w.StopDaemon, w.Nodes(north)...)
+	for _, name := range w.Nodes(north) {
+		require.NoError(t, os.Remove(filepath.Join(w.nodes[name].DataDir, "ledger")))
+	}
+	restart()
+	w.alarm(north, "has lost its ledger.*site recover")
+	w.must("site", "recover", "north/1", "--yes")
+	w.alarm(north, string(host.Name)+" has set aside .*node export.*: alice")
+
+	folders, err := filepath.Glob(filepath.Join(host.DataDir, "aside", "alice.*"))
+	require.NoError(t, err)
+	require.Len(t, folders, 1)
+	file := filepath.Join(w.dir, "alice.raw")
+	require.NotContains(t, w.must("node", "export", folders[0], file), "damaged")
+	require.Equal(t, disk.want, w.read(file))
+
+	for _, name := range w.Nodes(north) {
+		require.NoError(t, os.RemoveAll(filepath.Join(w.nodes[name].DataDir, "aside")))
+	}
+	w.whole()
+}

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// powerCut switches a site off, changes each of its nodes, and switches it on again.
+func (s stage) powerCut(at cluster.Site, change func(*node)) {
+	s.stormy = true
+	for _, n := range s.site(at) {
+		n.crash()
+	}
+	for _, n := range s.site(at) {
+		change(n)
+	}
+	s.heal()
+}
+
+func (s stage) staysBereft(at cluster.Site) {
+	s.staysStopped(soon)
+	for _, n := range s.site(at) {
+		require.False(s, n.serving(), "%s serves from an empty ledger", n)
+		require.True(s, n.daemon.agent.Bereft())
+	}
+}
+
+// savedOn requires that a folder which a node has set aside holds the desktop's acknowledged writes.
+func (s stage) savedOn(n *node, d *desktop) error {
+	require.Len(s, n.aside(d), 1)
+	dir := path.Join(dataDir, "aside", n.aside(d)[0])
+	label, err := site.ReadLabel(n.fs, dir)
+	require.NoError(s, err)
+	saved, _, err := site.OpenCopy(n.fs, dir, label.DiskBytes)
+	require.NoError(s, err)
+	var content []store.Block
+	content, err = saved.Get(blocks)
+	for i := 0; i < len(content) && err == nil; i++ {
+		_, err = d.disk.find(i, content[i])
+	}
+	return err
+}
+
+func TestASiteThatStartsOnEmptyFoldersWaitsForItsOwn(t *testing.T) {
+	play(t, func(s stage) {
+		volumes := map[*node]*memfs.FS{}
+		s.powerCut("a", func(n *node) { volumes[n], n.fs = n.fs, memfs.New() })
+		s.staysBereft("a")
+		s.powerCut("a", func(n *node) { n.fs = volumes[n] })
+		s.runsOn("a", soon+failoverWithin)
+	})
+}
+
+func TestASiteThatHasLostItsLedgersKeepsItsReplicas(t *testing.T) {
+	play(t, func(s stage) {
+		files := map[*node][]byte{}
+		file := site.LedgerPath(dataDir)
+		s.powerCut("a", func(n *node) {
+			files[n], _ = vfs.ReadFile(n.fs, file)
+			if n.hasServed = false; s.chance(0.5) { // as on the first start after an upgrade
+				s.must(n.fs.Remove(file))
+			} else {
+				s.must(n.fs.Flip(file, 0))
+			}
+		})
+		s.staysBereft("a")
+		s.powerCut("a", func(n *node) { s.must(vfs.WriteFile(n.fs, file, files[n])) })
+		s.runsOn("a", soon+failoverWithin)
+	})
+}
+
+func TestAnotherSitesLedgerIsNotFollowed(t *testing.T) {
+	play(t, func(s stage) {
+		for range 3 { // so that it has had more elections
+			s.powerCut("b", func(*node) {})
+			s.rest()
+		}
+		s.powerCut("a", func(n *node) {
+			if n.name == "a/1" {
+				n.fs = s.node("b/1").backup()
+			}
+		})
+		s.runsOn("a", soon+failoverWithin)
+	})
+}
+
+func TestAFolderThatTheLedgerDoesNotListIsKeptUntilItsDesktopIsErased(t *testing.T) {
+	play(t, func(s stage) {
+		s.d.idle, s.doubtful = true, true
+		s.run(soon)
+		stray := s.node("b/2")
+		s.powerCut("b", func(n *node) {
+			if n == stray {
+				own, err := vfs.ReadFile(n.fs, site.LedgerPath(dataDir))
+				s.must(err)
+				n.fs = s.node("a/2").backup()
+				s.must(vfs.WriteFile(n.fs, site.LedgerPath(dataDir), own))
+			}
+		})
+		s.command("a", ledger.Spread{Name: s.d.name, Site: "b"})
+		s.rest()
+		s.run(soon)
+		require.NoError(s, s.savedOn(stray, s.d))
+		require.Equal(s, []cluster.Node{"b/2"}, s.node("b/1").daemon.agent.State().KeepingAside(s.d.name, s.d.id))
+
+		s.d.remove()
+		s.rest()
+		require.False(s, stray.holds(s.d))
+	})
+}
+
+func TestADamagedCopyIsKeptUntilTheDiskIsWholeWithoutIt(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		away, damaged := s.node("a/3").crash(), s.node("a/2")
+		s.keepsWriting(soon)
+		damaged.damageStore(s.d).heal()
+		s.run(soon)
+		require.Len(s, damaged.aside(s.d), 1)
+		away.heal()
+		s.until("the copy is dropped", 2*soon, func() bool { return len(damaged.aside(s.d)) == 0 })
+	})
+}
+
+func TestADamagedLastCopyOutlastsASalvage(t *testing.T) {
+	play(t, func(s stage) {
+		s.d.idle, s.doubtful = true, true
+		s.run(soon)
+		last := s.node("a/1")
+		s.powerCut("a", func(n *node) {
+			if name, _ := n.segment(s.d); n == last {
+				s.must(n.fs.Flip(name, 13))
+			} else {
+				n.fs = memfs.New()
+			}
+		})
+		s.staysStopped(2 * soon)
+		require.NoError(s, s.savedOn(last, s.d))
+
+		s.d.disk = newHistory() // which the operator gives up
+		s.command("a", ledger.Salvage{})
+		s.rest()
+		s.run(soon)
+		require.Len(s, last.aside(s.d), 1)
+	})
+}
