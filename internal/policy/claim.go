@@ -19,14 +19,18 @@ type Claim struct {
 	// Outside means that the flow's other end is not in the cluster. Only one of its demands is then sent, and that one's grant stands for both.
 	Outside bool
 
-	to     cluster.Node
-	need   *Need // nil until there is one
-	since  clock.Time
-	told   Need
-	toldAt clock.Time
-	news   bool // the schedulers should hear from it now
-	seq    uint64
-	grants [2]heldGrant // up, then down
+	// Doubted means that the last flow to its site broke off. It then holds nothing at either scheduler until the other has answered.
+	Doubted bool
+
+	stalled bool
+	to      cluster.Node
+	need    *Need // nil until there is one
+	since   clock.Time
+	told    Need
+	toldAt  clock.Time
+	news    bool // the schedulers should hear from it now
+	seq     uint64
+	grants  [2]heldGrant // up, then down
 }
 
 type heldGrant struct {
@@ -87,6 +91,9 @@ func (c *Claim) Revise(by int64) {
 		c.need.Bytes = max(c.need.Bytes+by, 0)
 	}
 }
+
+// Stall says whether the flow waits for its receiver. While it does, it holds no rate and none of its nodes' sessions.
+func (c *Claim) Stall(stalled bool) { c.stalled, c.news = stalled, c.news || stalled != c.stalled }
 
 // Granted takes a scheduler's answer, and reports whether it is the latest.
 func (c *Claim) Granted(now clock.Time, from cluster.Node, g Grant) bool {
@@ -170,12 +177,15 @@ func (c *Claim) Tell(now clock.Time, usage Usage, done bool) (up, down Demand, v
 	}
 	c.seq++
 	c.told, c.toldAt, c.news = *c.need, now, false
+	if c.stalled {
+		c.told.Bytes, c.told.Floor, c.told.Session = 0, 0, false
+	}
 	if c.told.Class < MoveClass { // it sends datagrams, so its idle stream says nothing of what it uses
 		usage.Usable = unlimited
 	}
 	limit := func(other *heldGrant) int64 {
 		switch {
-		case other.at == 0 || c.Outside:
+		case c.Outside, other.at == 0 && !c.Doubted && (other.owed == 0 || now.Sub(other.owed) <= firstAnswerWithin):
 			return usage.Usable
 		case c.alive(now, other):
 			return min(other.Rate, usage.Usable)

@@ -84,10 +84,11 @@ const (
 
 // Demands and grants.
 const (
-	activeRepeat  = 50 * time.Millisecond  // between the demands of a flow that is sending
-	waitingRepeat = 500 * time.Millisecond // and of one that is not, before any Grant.Quiet
-	demandGap     = 10 * time.Millisecond  // the least between two, however fast the need changes
-	grantLife     = 2 * time.Second        // outlasts the election of a new scheduler
+	activeRepeat      = 50 * time.Millisecond  // between the demands of a flow that is sending
+	waitingRepeat     = 500 * time.Millisecond // and of one that is not, before any Grant.Quiet
+	demandGap         = 10 * time.Millisecond  // the least between two, however fast the need changes
+	firstAnswerWithin = 500 * time.Millisecond // for which a new flow counts on a scheduler that it has yet to hear
+	grantLife         = 2 * time.Second        // outlasts the election of a new scheduler
 
 	// A scheduler forgets a flow after this many missed demands. One that is sending holds room, so it goes sooner.
 	missedActive, missedWaiting = 6, 3
@@ -271,10 +272,15 @@ const (
 	// GaugeWindow is the time whose changes are about the most that a last delta could carry. A converged move's is a part of them.
 	GaugeWindow, lastDeltaPart = ReadyDeadline, 5
 
+	// UnscheduledFor is how long a transfer that has a session waits with no word from a scheduler.
+	UnscheduledFor = 20 * time.Second
+
 	runawayWindows        = 16      // in a row with too many changes, which outlast a burst
 	leastCosts, keptCosts = 20, 200 // samples that a gauge needs, and keeps
 
 	retryAtFirst, retryAtMost = 20 * time.Millisecond, time.Second
+	shunAfter, mostFruitless  = 5, 20            // transfers that sent, and left the receiver lacking as much
+	fruitlessFor              = time.Minute      // the least that those must span
 	giveUpAfter               = 10 * time.Minute // for which a move may go on failing with nothing sent
 	declinedFor               = 10 * time.Minute // before a site that has refused a standby is asked again
 	heldFor                   = 15 * time.Second // and one whose operator holds transfers up

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -13,6 +14,7 @@ type Outlook struct {
 	Pages  int   // that the receiver lacks
 	Bytes  int64 // that those take on the link
 	Loaded bool  // the receiver has the memory in a process, or needs none
+	Early  bool  // it has yet to be asked to load that, so the move is not waiting for it
 	Path   Path
 	Link   Status
 
@@ -23,6 +25,9 @@ type Outlook struct {
 
 	// Busy is what the last sprint really took to scan and encode, which is more on a crowded machine.
 	Busy time.Duration
+
+	// Scan is how long it took to find what has changed. Every pause has one.
+	Scan time.Duration
 }
 
 // served reports whether the move has the link: most of it, or all that it asks for as the first in line.
@@ -42,6 +47,8 @@ type forecast struct {
 	least   int64 // bytes, at the last real progress
 	stalled time.Duration
 	rounds  int
+
+	scanned time.Time // since when every scan has been too slow for a pause, if the last was
 }
 
 // observe takes the next outlook. All that the last one planned has been sent.
@@ -49,12 +56,15 @@ func (f *forecast) observe(o Outlook) {
 	took := o.At.Sub(f.At)
 	if !f.At.IsZero() && took > 0 {
 		f.dirtyRate = int64(float64(o.Bytes) / took.Seconds())
-		if f.rounds++; o.Loaded && o.served() && f.served() {
+		if f.rounds++; (o.Loaded || o.Early) && o.served() && f.served() {
 			f.stalled += min(took, 2*(OnLink(f.Bytes, o.Link.Capacity)+o.Path.RTT)) // any more was the receiver's, or a fault's
 		}
 	}
 	if f.Outlook = o; f.least == 0 || max(o.Bytes, 1) < f.least-f.least/10 {
 		f.least, f.stalled, f.rounds = max(o.Bytes, 1), 0, 0
+	}
+	if f.scanned = cmp.Or(f.scanned, o.At); !f.Short() || SlowScan(o.Scan, o.Path.MinRTT) == nil {
+		f.scanned = time.Time{}
 	}
 }
 
@@ -147,6 +157,23 @@ func (f *forecast) hopeless() error {
 	return fmt.Errorf("it does not converge: the desktop changes %s/s after encoding and the link carries %s/s with a round trip of %v, "+
 		"so the %s left would take %v from the pause to READY, and the most that leaves slack is %v",
 		size(f.dirtyRate), size(f.Link.Capacity), f.Path.MinRTT.Round(time.Millisecond), size(f.Bytes), f.ready().Round(time.Millisecond), readyBudget)
+}
+
+// SlowScan says why no pause can fit, if that is due to a scan that finds little.
+func SlowScan(scan, trip time.Duration) error {
+	if scan <= trip || trip+fixedWork+scan <= readyBudget {
+		return nil
+	}
+	return fmt.Errorf("no pause would fit: one scan of its memory takes %v, and the most from the pause to READY that leaves slack is %v; "+
+		`its host is short of CPU, or has tracker = "compare", which reads all of the memory`, scan.Round(time.Millisecond), readyBudget)
+}
+
+// unpausable returns why a move whose scans have long been too slow is refused.
+func (f *forecast) unpausable() error {
+	if f.scanned.IsZero() || f.At.Sub(f.scanned) < patience {
+		return nil
+	}
+	return SlowScan(f.Scan, f.Path.MinRTT)
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

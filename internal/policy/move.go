@@ -93,6 +93,9 @@ func (m *Move) Observe(o Outlook) {
 // Next returns what to do now, or the reason for which the move is refused. Prepared says that both sites
 // have opened the attempt, and settled that the receiver has applied all that was sent.
 func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
+	if err := m.unpausable(); err != nil {
+		return SendRound, err
+	}
 	if s := &m.sprints; s.between && (!m.nearlyFits() || m.outpaced) {
 		m.phase, s.between = Retrying, false
 	} else if s.between && now.After(m.retry) {

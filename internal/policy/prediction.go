@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -24,25 +25,38 @@ type Prediction struct {
 
 	Spreads []Spread // ascending
 	Cost    float64  // bytes on the link, for a page that has changed
+
+	DiskSpreads []Spread
+	DiskCost    float64
 }
 
-// Changed returns how many pages the desktop changes in a time. Past what was watched, it goes on as in the second half of that.
+// Changed returns how many pages of memory the desktop changes in a time.
 func (p *Prediction) Changed(in time.Duration) float64 {
-	if len(p.Spreads) == 0 {
+	return spreadIn(p.Spreads, in, page.Count(p.Memory))
+}
+
+// Written returns what the blocks that it changes in a time take on the link.
+func (p *Prediction) Written(in time.Duration) float64 {
+	return spreadIn(p.DiskSpreads, in, math.MaxInt) * p.DiskCost
+}
+
+// spreadIn goes on past what was watched as in the second half of that, up to the most pages that there are.
+func spreadIn(spreads []Spread, in time.Duration, most int) float64 {
+	if len(spreads) == 0 {
 		return 0
 	}
 	var from Spread
-	to := p.Spreads[len(p.Spreads)-1]
-	for i, s := range p.Spreads {
+	to := spreads[len(spreads)-1]
+	for i, s := range spreads {
 		if s.In >= in {
 			to = s
 			break
-		} else if in <= to.In || i < len(p.Spreads)/2 {
+		} else if in <= to.In || i < len(spreads)/2 {
 			from = s
 		}
 	}
 	pages := float64(from.Pages) + float64(to.Pages-from.Pages)*float64(in-from.In)/float64(max(to.In-from.In, 1))
-	return min(pages, float64(max(page.Count(p.Memory), to.Pages)))
+	return min(pages, float64(max(most, to.Pages)))
 }
 
 // Run returns a move's bytes, time and freeze, or refuses one whose rounds stop shrinking before they fit a freeze.
@@ -58,7 +72,7 @@ func (p *Prediction) Run() (bytes int64, took, freeze time.Duration, err error) 
 		if round == 0 && length > time.Second {
 			pages /= 2 // the others changed before their turn came
 		}
-		if f.Pages, f.Bytes = int(pages), int64(pages*p.Cost); round > 0 && f.Bytes >= before-before/10 {
+		if f.Pages, f.Bytes = int(pages), int64(pages*p.Cost+p.Written(length)); round > 0 && f.Bytes >= before-before/10 {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move"
@@ -16,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/source"
+	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -108,7 +110,7 @@ func (r *run) estimate(ctx context.Context) (err error) {
 		p.Memory = int64(trees[protocol.Memory].Len()) * page.Size
 		err = r.study(ctx)
 	}
-	if e.DirtyRate = int64(p.Changed(policy.GaugeWindow) * p.Cost / policy.GaugeWindow.Seconds()); err != nil {
+	if e.DirtyRate = int64((p.Changed(policy.GaugeWindow)*p.Cost + p.Written(policy.GaugeWindow)) / policy.GaugeWindow.Seconds()); err != nil {
 		return err
 	}
 	if e.Bytes, e.Time, e.Freeze, err = p.Run(); err != nil {
@@ -154,7 +156,7 @@ func (r *run) peek(ctx context.Context) error {
 
 // askQueue joins both uplinks' queues for one round trip, to hear how long a move of this size would wait.
 func (r *run) askQueue(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, 4*session.DialWithin, errors.New("the link has no scheduler that answers"))
+	ctx, cancel := context.WithTimeoutCause(ctx, 4*session.DialWithin, uplink.ErrNoScheduler)
 	defer cancel()
 	flow, e := r.cfg.Link.Open(r.result.Host), &r.result
 	defer flow.Close()
@@ -206,13 +208,14 @@ func (r *run) price(ctx context.Context, v protocol.Volume, numbers []page.Numbe
 	return repeats + int64(len(codec.Encode(nil, p.Pages(), codec.Good)))*int64(len(numbers))/int64(len(sample)), nil
 }
 
-// study watches the desktop's memory change, and refuses a runaway by the very test that a move would.
+// study watches the desktop's memory and disk change, and refuses a runaway by the very test that a move would.
 func (r *run) study(ctx context.Context) error {
 	var g source.Gauge
 	if _, _, err := g.Measure(ctx, r.source); err != nil {
 		return err
 	}
 	p, touched := &r.prediction, map[page.Number]bool{}
+	disk, written := g.Disk(), []page.Number(nil)
 	for watched := time.Duration(0); !g.Satisfied(len(p.Spreads)); {
 		if err := clock.Sleep(ctx, policy.GaugeWindow); err != nil {
 			return err
@@ -229,6 +232,30 @@ func (r *run) study(ctx context.Context) error {
 		if err := g.Judge(int64(len(changed)), window, p.Rate); err != nil {
 			return protocol.Refuse("%v", err)
 		}
+		if r.mirror.Covers(protocol.Disk) {
+			written = slices.Collect(hashtree.Diff(disk, g.Disk()))
+			p.DiskSpreads = append(p.DiskSpreads, policy.Spread{In: watched, Pages: len(written)})
+		}
 	}
-	return nil
+	if err := r.rescan(); err != nil {
+		return err
+	}
+	bytes, err := r.price(ctx, protocol.Disk, slices.Clone(written))
+	p.DiskCost = float64(bytes) / float64(max(len(written), 1))
+	return err
+}
+
+// rescan refuses a desktop whose scans are all too slow for a pause.
+func (r *run) rescan() (slow error) {
+	const tries = 8
+	for range tries {
+		began := time.Now()
+		if err := r.mirror.Scan(true); err != nil {
+			return err
+		}
+		if slow = policy.SlowScan(time.Since(began), r.prediction.RTT); slow == nil {
+			return nil
+		}
+	}
+	return protocol.Refuse("%v", slow)
 }

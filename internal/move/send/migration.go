@@ -22,6 +22,7 @@ type migration struct {
 	attempt  *attempt      // nil between attempts
 	gone     time.Time     // when the datagrams so far will have left
 	busy     time.Duration // with the last sprint
+	scan     time.Duration // that the last took
 }
 
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
@@ -40,6 +41,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 			return err
 		}
 	}
+	s.retries.Lacks(t.plan.lacking)
 	s.tracker.copying(t.replicas, m.whole())
 	defer s.source.Hurry(false)
 	if err := m.drive(ctx); err != nil {
@@ -200,6 +202,7 @@ func (m *migration) observe() error {
 	o := policy.Outlook{
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
+		Early:  !t.loading, Scan: m.scan,
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	m.policy.Observe(o)

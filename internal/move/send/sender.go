@@ -124,6 +124,7 @@ func (s *sender) run() {
 		g, err := s.transfer()
 		if err == nil || g.move != last.move {
 			s.retries = policy.Retries{}
+			s.route.Relent()
 		}
 		switch last = g; {
 		case g.idle():
@@ -143,7 +144,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 	failure, outcome := policy.Broken, ledger.Failed
 	if r, _ := errors.AsType[protocol.Refusal](err); r.Held {
 		failure = policy.Held
-	} else if r.Final {
+	} else if r.Final && s.route.Named() == s.to.node { // and not the refusal of a node that the sender chose
 		failure, outcome = policy.Declined, ledger.Refused
 	}
 	sent := s.tracker.update(func(*Progress) {}).BytesSent
@@ -160,6 +161,11 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		s.log.Warn("a move has ended without arriving", "move", g.move, "reason", err)
 		_ = s.mover.cfg.Site.Apply(s.ctx, ledger.EndMove{Name: s.source.Record.Name, ID: g.move, Outcome: outcome, Reason: err.Error(), Report: s.report()})
 		return wait
+	}
+	if s.retries.Shuns() {
+		s.route.Shun()
+	} else {
+		s.route.Relent()
 	}
 	if failure == policy.Broken {
 		s.log.Info("a transfer broke off, and will be tried again", "error", err)

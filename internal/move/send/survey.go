@@ -23,9 +23,11 @@ func (m *migration) survey(ctx context.Context) (err error) {
 	if m.policy.Phase() == policy.Sprinting {
 		defer pace.Urgent()()
 	}
+	began := time.Now()
 	if err := s.mirror.Scan(m.policy.Short()); err != nil {
 		return err
 	}
+	m.scan = time.Since(began)
 	last, all := t.plan, plan{made: time.Now(), todo: s.mirror.Lacking()}
 	all.lacking = all.todo.Len()
 	for v := range protocol.Volumes {

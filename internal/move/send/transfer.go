@@ -52,7 +52,9 @@ func (t *transfer) run(ctx context.Context) error {
 	if err := s.source.Open(ctx); err != nil {
 		return err
 	}
-	t.flow = s.mover.cfg.Link.Open(keeper)
+	if t.flow = s.mover.cfg.Link.Open(keeper); s.retries.Failing() {
+		t.flow.Doubt()
+	}
 	s.flow.Store(t.flow.Number())
 	defer t.close()
 	m := &migration{transfer: t}
@@ -86,15 +88,19 @@ func granted(s policy.Status) bool { return s.Rate > 0 }
 
 // queue waits until the flow's standing passes a test. No stream may be open yet to show that the keeper has died, and it is the keeper that passes demands on.
 func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) error {
+	patience := session.DialWithin
+	if t.session != nil {
+		patience, t.heard = policy.UnscheduledFor, time.Now()
+	}
 	for {
 		status, changed := t.flow.Watch()
 		switch {
 		case ready(status):
 			t.heard = time.Now()
 			return nil
-		case status.Known || t.session != nil:
+		case status.Known:
 			t.heard = time.Now()
-		case time.Since(t.heard) > session.DialWithin:
+		case time.Since(t.heard) > patience:
 			t.sender.route.Forget()
 			return fmt.Errorf("the link to %s has no scheduler that answers", t.sender.to.site)
 		}
@@ -137,7 +143,7 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	if err := t.announce(ctx); err != nil {
 		return false, err
 	}
-	hello := s.source.Hello(s.to.node, t.goal.worth)
+	hello := s.source.Hello(s.route.Named(), t.goal.worth)
 	hello.Session, hello.Load = rand.Uint64(), load
 	lasting, cancel := context.WithCancel(s.mover.ctx)
 	t.detach = context.AfterFunc(ctx, cancel)

@@ -1,10 +1,12 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
@@ -19,6 +21,7 @@ type Route struct {
 	streams *Streams
 	site    cluster.Site
 	named   cluster.Node // the only node that will do, if any
+	instead cluster.Node // a node to ask for, if none is named
 	keeper  cluster.Node // as last known
 	turn    int
 }
@@ -31,7 +34,7 @@ func (p *Streams) Route(site cluster.Site, named, keeper cluster.Node) *Route {
 // Keeper returns the node to ask next. If none is known, that is each of the site's in turn.
 func (r *Route) Keeper() (cluster.Node, error) {
 	if r.keeper == "" {
-		r.keeper = r.named
+		r.keeper = r.Named()
 	}
 	if r.keeper == "" {
 		nodes := r.streams.cfg.Roster.Nodes(r.site)
@@ -43,6 +46,19 @@ func (r *Route) Keeper() (cluster.Node, error) {
 	}
 	return r.keeper, nil
 }
+
+// Named returns the node that the site is to be asked for, if any.
+func (r *Route) Named() cluster.Node { return cmp.Or(r.named, r.instead) }
+
+// Shun has the route ask for the site's next node, unless only one will do.
+func (r *Route) Shun() {
+	if nodes := r.streams.cfg.Roster.Nodes(r.site); r.named == "" && len(nodes) > 0 {
+		r.instead, r.keeper = nodes[(slices.Index(nodes, cmp.Or(r.instead, r.keeper))+1)%len(nodes)], ""
+	}
+}
+
+// Relent leaves the choice of a node to the site again.
+func (r *Route) Relent() { r.instead = "" }
 
 // Forget says that the keeper does not answer.
 func (r *Route) Forget() { r.keeper = "" }

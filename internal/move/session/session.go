@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -329,13 +328,14 @@ func (s *Session) ask(frame any) (any, error) {
 	if _, err := s.stream.Write(protocol.Frames.Frame(frame)); err != nil {
 		s.cancel(fmt.Errorf("write to %s: %w", s.stream.to, err))
 	}
+	defer s.flow.Stall(false)
 	for {
 		select {
 		case answer := <-s.answers:
 			if _, more := answer.(protocol.Working); !more {
 				return answer, nil
 			}
-			s.flow.Revise(-math.MaxInt64) // it can send nothing meanwhile, and the receiver may need the link for a layer
+			s.flow.Stall(true) // the receiver may need the link for a layer
 		case <-time.After(protocol.SilentAtMost):
 			return nil, fmt.Errorf("%s does not answer", s.stream.to)
 		case <-s.ctx.Done():

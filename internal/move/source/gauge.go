@@ -25,8 +25,12 @@ type Gauge struct {
 	stride  page.Number
 	samples map[page.Number][]byte
 	last    *hashtree.Tree
+	disk    *hashtree.Tree
 	at      time.Time
 }
+
+// Disk returns the disk as the last window ended.
+func (g *Gauge) Disk() *hashtree.Tree { return g.disk }
 
 // Restart makes the next call of Measure only begin a window.
 func (g *Gauge) Restart() { g.last = nil }
@@ -38,7 +42,7 @@ func (g *Gauge) Measure(ctx context.Context, s *Source) (changed []page.Number, 
 		return nil, 0, err
 	}
 	last, since := g.last, time.Since(g.at)
-	g.last, g.at = now[protocol.Memory], time.Now()
+	g.last, g.disk, g.at = now[protocol.Memory], now[protocol.Disk], time.Now()
 	if last == nil {
 		since, g.samples = 0, nil
 	} else {

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -88,6 +89,12 @@ func (f *Flow) Revise(by int64) {
 	f.claim.Revise(by)
 }
 
+// Doubt says that the last flow to the same site broke off.
+func (f *Flow) Doubt() { f.change(func(clock.Time) { f.claim.Doubted = true }) }
+
+// Stall says whether the flow waits for its receiver.
+func (f *Flow) Stall(stalled bool) { f.change(func(clock.Time) { f.claim.Stall(stalled) }) }
+
 func (f *Flow) granted(from cluster.Node, g policy.Grant) {
 	f.change(func(now clock.Time) {
 		if f.count(now); f.claim.Granted(now, from, g) {
@@ -142,22 +149,31 @@ func (f *Flow) status(now clock.Time) policy.Status {
 	return f.claim.Status(now)
 }
 
-// Await returns once the flow may send.
+// ErrNoScheduler ends the wait of a flow that one of its schedulers has long not answered.
+var ErrNoScheduler = errors.New("the link has no scheduler that answers")
+
+// Await returns once the flow may send. It waits for its turn for any time, but not for a scheduler.
 func (f *Flow) Await(ctx context.Context) (policy.Status, error) {
-	for {
+	for heard := time.Now(); ; {
 		status, changed := f.Watch()
-		if status.Rate > 0 {
+		switch {
+		case status.Rate > 0:
 			return status, nil
+		case status.Known:
+			heard = time.Now()
+		case time.Since(heard) > policy.UnscheduledFor:
+			return status, ErrNoScheduler
 		}
 		select {
 		case <-changed:
+		case <-time.After(time.Second):
 		case <-ctx.Done():
 			return status, context.Cause(ctx)
 		}
 	}
 }
 
-// Write sends p at the granted rate, waiting for as long as there is none. One goroutine at a time may call it.
+// Write sends p at the granted rate, waiting as Await does while there is none. One goroutine at a time may call it.
 func (f *Flow) Write(ctx context.Context, conn *wan.Conn, p []byte) error {
 	if f.local {
 		_, err := conn.Write(p)
