@@ -251,7 +251,7 @@ func (n *node) open(ctx context.Context) error {
 	handle, err := site.OpenHandle(site.Config{
 		Self: self, Roster: n.roster, Release: release.Name(), Memory: int64(n.cfg.Memory), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
-		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"),
+		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,

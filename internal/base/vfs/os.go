@@ -96,6 +96,18 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) At(path string) (bool, error) {
+	named, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	own, err := f.Stat()
+	return err == nil && os.SameFile(own, named), err
+}
+
 func (f osFile) Sync() error {
 	conn, err := f.SyscallConn()
 	if err != nil {

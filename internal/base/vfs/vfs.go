@@ -39,6 +39,8 @@ type File interface {
 	io.Closer
 	Truncate(size int64) error
 	Size() (int64, error)
+	// At reports whether path names this very file, which it does not once that has been removed or replaced.
+	At(path string) (bool, error)
 	// Sync makes the content and size durable. If it fails, the writes before it
 	// may stay readable and yet never reach the disk, even if a later Sync succeeds.
 	Sync() error

@@ -87,6 +87,10 @@ type Config struct {
 	// Served means that the node has had a log before, so that it must not found a new one (L4).
 	Served bool
 
+	// MarkPath, on MarkFS, is in memory and outlives the daemon. A file that is behind it is not intact after all.
+	MarkFS   vfs.FS
+	MarkPath string
+
 	// Admitted is called once, when the file is fit to be trusted.
 	Admitted func()
 
@@ -144,7 +148,7 @@ func Open(cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.log, m.cfg.Intact = log, cfg.Intact && found
+	m.log, m.cfg.Intact = log, !log.wentBack() && cfg.Intact && found
 	m.ticker = loop.NewAlarm(cfg.Loop, m.tick)
 	return m, nil
 }
@@ -203,7 +207,7 @@ func (m *Member) Start() {
 }
 
 // Close closes the file, once the loop has stopped.
-func (m *Member) Close() error { return m.log.close() }
+func (m *Member) Close() error { return cmp.Or(m.log.close(), m.log.mark.Close()) }
 
 // admit makes the given log this member's, and starts Raft on it.
 func (m *Member) admit(log *logImage) {
@@ -283,7 +287,11 @@ func (m *Member) step(from cluster.Node, raw Raft) {
 	if m.raft == nil || proto.Unmarshal(raw.Data, msg) != nil || msg.GetFrom() != raftID(from) {
 		return
 	}
-	if last, _ := m.log.memory.LastIndex(); msg.GetType() == pb.MsgHeartbeat && msg.GetCommit() > last {
+	if m.forgot(msg) {
+		if m.cfg.Intact && msg.GetTerm() >= m.raft.BasicStatus().GetTerm() {
+			m.catchUp()
+			return
+		}
 		msg.Commit = nil // the leader remembers an acknowledgement from before this node lost its disk
 	}
 	if msg.GetType() == pb.MsgVote && m.votedFor(msg) || msg.GetType() == pb.MsgReadIndex && m.answersTooSoon() {

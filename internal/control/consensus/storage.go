@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftdesk/driftdesk/internal/storage/mark"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
@@ -28,6 +29,10 @@ type storage struct {
 	waiting   []func() // for all that memory now holds to be durable
 	busy      bool
 	err       error // of the last write
+
+	mark     *mark.Mark
+	marked   reach
+	receding bool // the next write replaces entries
 }
 
 // openStorage reads the file. If it is missing, damaged or another site's, the log is that of a new site.
@@ -36,7 +41,7 @@ func openStorage(cfg Config) (s *storage, found bool, err error) {
 	if log != nil && len(cfg.Founders) > 0 && log.leavesOut(cfg.Nodes...) {
 		file, log, err = nil, nil, errors.Join(errForeign, file.Close())
 	}
-	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, errForeign)
+	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, record.ErrUnreadable) || errors.Is(err, errForeign)
 	if unusable {
 		cfg.Log.Error("the ledger's file is damaged, and will be copied from the other nodes", "error", err, "kept", cfg.Path+unusableSuffix)
 		err = keepUnusable(cfg.FS, cfg.Path)
@@ -80,6 +85,9 @@ func (s *storage) replace(log *logImage, durable func()) {
 }
 
 func (s *storage) append(hard *pb.HardState, snapshot *pb.Snapshot, entries []*pb.Entry) error {
+	if last, _ := s.memory.LastIndex(); snapshot != nil || len(entries) > 0 && entries[0].GetIndex() <= last {
+		s.receding = true
+	}
 	if snapshot != nil {
 		if err := s.memory.ApplySnapshot(snapshot); err != nil {
 			return err
@@ -125,6 +133,7 @@ func (s *storage) write() {
 	}
 	s.unwritten, s.rewrite, s.waiting, s.busy = nil, false, nil, true
 	var err error
+	written := s.markWrite()
 	s.cfg.Loop.Go(func() { err = s.save(records, rewrite) }, func() {
 		if err != nil && s.err == nil {
 			s.cfg.Log.Error("cannot write the ledger, so this node does not vote until it can", "error", err)
@@ -134,6 +143,7 @@ func (s *storage) write() {
 			s.cfg.Loop.After(retryWrite, s.resume)
 			return
 		}
+		written()
 		for _, f := range waiting {
 			f()
 		}

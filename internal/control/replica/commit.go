@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
@@ -16,9 +18,11 @@ type commit struct {
 	size    int // of all that awaits this sync
 	sync    bool
 
+	// What is durable, before it and then after.
+	stamp store.Stamp
+	tree  *hashtree.Tree
+
 	spilled []change // by an earlier daemon
-	stamp   store.Stamp
-	tree    *hashtree.Tree
 	untidy  bool
 	err     error
 }
@@ -38,9 +42,16 @@ func (c *commit) open(r *Replica) error {
 	if old := r.Store(); old != nil {
 		_ = old.Close() // it has failed already
 	}
-	s, err := store.Open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
+	open := store.Reopen
+	if c.first {
+		open = store.Open
+	}
+	s, err := open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
 	if err != nil {
 		return err
+	}
+	if !c.first && !c.follows(s) {
+		return errors.Join(fmt.Errorf("%w: %s has lost writes while it was in use", store.ErrDamaged, r.cfg.Dir), s.Close())
 	}
 	for _, ch := range c.staged {
 		s.Stage(ch.written())
@@ -55,7 +66,11 @@ func (c *commit) open(r *Replica) error {
 func (c *commit) write(s *store.Store) error {
 	// Tidying goes on beside commits. Only a writer that has outrun it is made to help.
 	for steps := 1 + c.size/tidyPerStep; steps > 0 && c.sync && s.Overgrown(); steps-- {
-		if _, err := s.Tidy(); err != nil {
+		_, err := s.Tidy()
+		if _, rot := errors.AsType[*store.RotError](err); rot {
+			break // its repair is one of these commits
+		}
+		if err != nil {
 			return err
 		}
 	}

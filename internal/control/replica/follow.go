@@ -20,7 +20,7 @@ func (r *Replica) admit(from cluster.Member, term store.Term) bool {
 	if term.Compare(r.fence) < 0 || r.cfg.Frozen() || !r.cfg.MayWrite(from, term) {
 		return false
 	}
-	r.fence = term
+	r.fence, r.doubt = term, nil
 	r.Resign()
 	return true
 }
@@ -47,7 +47,7 @@ func (r *Replica) probe(from cluster.Member, p Probe) {
 
 func (r *Replica) answer(to cluster.Node, s *session, p Probe) {
 	if children, err := s.tree.Children(p.Branches); err == nil {
-		r.cfg.Send(to, Probed{Session: s.Session, Step: p.Step, Root: s.tree.Root(), Children: children})
+		r.cfg.Send(to, Probed{Session: s.Session, Step: p.Step, Root: s.tree.Root(), Children: children, Position: r.stamp.Position})
 	}
 }
 

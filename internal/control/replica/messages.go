@@ -40,6 +40,7 @@ type (
 		Step     int
 		Root     page.Hash
 		Children []page.Hash
+		Position store.Position `cbor:",omitzero"`
 	}
 
 	// Busy says that the peer is well, and will answer a Probe later.
@@ -62,6 +63,15 @@ type (
 
 	// Broken says that the peer has missed part of a session.
 	Broken struct{ Session }
+
+	// Ask asks a peer for its position, and fences nothing. It has only its Desktop.
+	Ask struct{ Session }
+
+	// Told answers it.
+	Told struct {
+		Session
+		Position store.Position
+	}
 
 	// Fetch asks for a block that has rotted at the sender.
 	Fetch struct {
@@ -103,6 +113,10 @@ func (r *Replica) Receive(from cluster.Member, msg Message) {
 		if l := r.conn(from, msg.Session); l != nil {
 			l.restart()
 		}
+	case Ask:
+		r.cfg.Send(from.Node, Told{msg.Session, r.lastPosition()})
+	case Told:
+		r.told(from.Node, msg.Position)
 	case Fetch:
 		r.supply(from.Node, msg)
 	case Fetched:

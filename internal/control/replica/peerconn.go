@@ -160,7 +160,12 @@ func (l *peerConn) probed(p Probed) {
 		return
 	}
 	l.probe, l.heard = nil, l.now()
-	switch {
+	switch r := l.w.r; {
+	case l.w.outrunBy(p.Position):
+		r.cfg.Log.Error("this node's copy of the disk has lost writes that a peer has", "peer", l.peer.Member.Node)
+		r.damaged = true
+		r.Resign()
+		r.cfg.Changed()
 	case l.phase == probing:
 		l.phase, l.written = copying, map[page.Number]bool{}
 		l.w.r.show(l.inSession(func() {

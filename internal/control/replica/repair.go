@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -14,6 +15,8 @@ import (
 const (
 	fetchRepeat = 100 * time.Millisecond
 	fetchTries  = 50
+
+	relapseWithin = time.Second
 )
 
 type repair struct {
@@ -28,10 +31,47 @@ func (r *Replica) Repair(rot *store.RotError, done func(error)) {
 		p.waiting = append(p.waiting, done)
 		return
 	}
-	r.cfg.Log.Error("a block has rotted, and will be fetched from another replica", "block", rot.Number)
 	p := &repair{hash: rot.Hash, waiting: []func(error){done}, newest: Fetched{Block: store.Block{Number: rot.Number}}}
 	r.repairs[rot.Number] = p
+	if r.relapsed(*rot) {
+		r.cfg.Loop.After(retryDisk, func() { r.fetch(rot, p, fetchTries) })
+		r.cfg.Changed()
+		return
+	}
+	r.cfg.Log.Error("a block has rotted or cannot be read, and will be fetched from another replica", "block", rot.Number)
 	r.fetch(rot, p, fetchTries)
+}
+
+// relapses are blocks that are bad again just after they were mended, as all are on a disk that no longer reads.
+type relapses struct {
+	mended     map[store.RotError]clock.Time // within relapseWithin
+	relapsedAt clock.Time
+}
+
+func (r *Replica) noteMended(rot store.RotError) {
+	if r.mended == nil {
+		r.mended = map[store.RotError]clock.Time{}
+	}
+	now := r.cfg.Loop.Now()
+	r.mended[rot] = now
+	r.cfg.Loop.After(relapseWithin, func() {
+		if r.mended[rot] == now {
+			delete(r.mended, rot)
+		}
+	})
+}
+
+func (r *Replica) relapsed(rot store.RotError) bool {
+	_, again := r.mended[rot]
+	if again {
+		r.relapsedAt = r.cfg.Loop.Now()
+	}
+	return again
+}
+
+// Unreadable reports whether reads wait for a disk that does not give back what it has just been given.
+func (r *Replica) Unreadable() bool {
+	return r.relapsedAt != 0 && r.cfg.Loop.Now().Sub(r.relapsedAt) < relapseWithin
 }
 
 func (r *Replica) fetch(rot *store.RotError, p *repair, tries int) {
@@ -116,7 +156,10 @@ func (r *Replica) mend(f Fetched) {
 	switch w := r.writer; {
 	case b.Hash == p.hash:
 		answer := r.endRepair(b.Number)
-		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() { answer(nil) }})
+		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() {
+			r.noteMended(store.RotError{Number: b.Number, Hash: b.Hash})
+			answer(nil)
+		}})
 	case w != nil && !w.shared && !w.role.Standby && f.Position.Compare(w.base) >= 0:
 		r.replace(b)
 	case f.Position.Compare(p.newest.Position) > 0:

@@ -30,6 +30,9 @@ const (
 	tidyPerStep = 256 << 10
 	awaitMore   = 5 * time.Millisecond // before a sync that was put off for the rest of a write
 	retryDisk   = 250 * time.Millisecond
+
+	// unreadableTries is how often in a row a store may be unreadable as it is opened. By then any other node that shares the fault has said so.
+	unreadableTries = 12
 )
 
 // ErrFenced means that another writer has taken over. A write that fails with it may or may not have happened.
@@ -45,9 +48,9 @@ type Config struct {
 	Log     *slog.Logger
 	Send    func(to cluster.Node, msg any)
 
-	// Spills has the folder SpillDir, which whoever removes Dir must remove too.
-	Spills   *Spills
-	SpillDir string
+	// Spills has the folder SpillDir and the file MarkPath, which whoever removes Dir must remove first.
+	Spills             *Spills
+	SpillDir, MarkPath string
 
 	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
 	Copies, Tidying *Throttle
@@ -64,6 +67,12 @@ type Config struct {
 	// Others returns the other nodes that hold the disk.
 	Others func() []cluster.Node
 
+	// Unlist has the ledger stop trusting the replica.
+	Unlist func(done func(error))
+
+	// Dispensable reports whether the other replicas are well, so that this one may be given up for a fault that might yet pass.
+	Dispensable func() bool
+
 	// Forfeited reports whether an operator has given up the Lost block, so that the newest that is left may take its place.
 	Forfeited func(store.RotError) bool
 
@@ -76,15 +85,18 @@ type Replica struct {
 	cfg   Config
 	store atomic.Pointer[store.Store]
 
-	queue   []change // not yet durable; a worker has a few while busy
-	stored  int      // how many of them the store has been given by commits that did not sync
-	syncs   uint64
-	busy    bool
-	tidying bool
-	err     error // why the store must be opened again
-	damaged bool
-	closing func()
+	queue    []change // not yet durable; a worker has a few while busy
+	stored   int      // how many of them the store has been given by commits that did not sync
+	syncs    uint64
+	busy     bool
+	tidying  bool
+	err      error // why the store must be opened again
+	unread   int   // the times in a row for which that has been store.ErrUnreadable
+	damaged  bool
+	checking bool
+	closing  func()
 	spiller
+	marker
 
 	stamp store.Stamp    // durable
 	tree  *hashtree.Tree // durable; nil until the store is open
@@ -95,6 +107,7 @@ type Replica struct {
 	session *session
 	repairs map[page.Number]*repair
 	lost    *store.RotError // one of them
+	relapses
 }
 
 // A change is one Append to the store.
@@ -122,7 +135,7 @@ func Open(cfg Config) *Replica {
 func (r *Replica) Store() *store.Store { return r.store.Load() }
 
 // Usable reports whether the store is open and sound.
-func (r *Replica) Usable() bool { return r.tree != nil && !r.damaged && r.closing == nil }
+func (r *Replica) Usable() bool { return r.tree != nil && !r.damaged && !r.behind && r.closing == nil }
 
 // Damaged reports whether the copy is beyond use, and must be unlisted and then removed.
 func (r *Replica) Damaged() bool { return r.damaged }
@@ -161,14 +174,21 @@ func (r *Replica) Close(done func()) {
 	r.session = nil
 	r.closing = func() {
 		r.countSpilled(-r.spilledBytes)
-		r.cfg.Loop.Go(func() {
-			if s := r.Store(); s != nil {
-				_ = s.Close() // all that counts has been synced
-			}
-		}, done)
+		r.cfg.Loop.Go(func() { _ = r.CloseFiles() }, done) // all that counts has been synced
 	}
 	r.Resign()
 	r.work()
+}
+
+// CloseFiles is all that is left of Close once the loop has stopped. It blocks.
+func (r *Replica) CloseFiles() (err error) {
+	if r.mark != nil {
+		err = r.mark.Close()
+	}
+	if s := r.Store(); s != nil {
+		err = errors.Join(err, s.Close())
+	}
+	return err
 }
 
 // lastPosition returns the position that the replica will have once it has synced all that it was given.
@@ -217,6 +237,7 @@ func (r *Replica) commit() {
 		size += sizeOf(r.queue[n].blocks)
 	}
 	job := commit{changes: r.queue[r.stored:n:n], size: size, first: r.tree == nil, reopen: r.tree == nil || r.err != nil, staged: r.queue[:r.staged]}
+	job.stamp, job.tree = r.stamp, r.tree
 	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
@@ -245,7 +266,10 @@ func (r *Replica) committed(job *commit) {
 	if job.err != nil && r.err == nil {
 		r.cfg.Log.Error("cannot write a replica", "error", job.err)
 	}
-	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged)
+	if r.unread++; !errors.Is(job.err, store.ErrUnreadable) {
+		r.unread = 0
+	}
+	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged) || r.unread > unreadableTries && r.cfg.Dispensable()
 	if job.err != nil {
 		r.cfg.Loop.After(retryDisk, func() { r.busy = false; r.work() })
 		r.cfg.Changed()
@@ -255,6 +279,10 @@ func (r *Replica) committed(job *commit) {
 	if r.stamp.Position.Term.Compare(r.fence) > 0 {
 		r.fence = r.stamp.Position.Term
 	}
+	if job.first {
+		r.checkMark()
+	}
+	r.setMark()
 	r.queue = r.queue[len(group):]
 	r.unstage(group)
 	r.unspill()
@@ -288,12 +316,29 @@ func (r *Replica) tidy() {
 		s := r.Store()
 		r.cfg.Loop.Go(func() { more, err = s.Tidy() }, func() {
 			release()
-			if r.tidying = false; err != nil {
+			if rot, ok := errors.AsType[*store.RotError](err); ok {
+				r.Repair(rot, func(error) { r.tidying = false; r.Touch(nil) })
+			} else if r.tidying = false; err != nil {
 				r.Touch(nil) // the store refuses that too, and is opened again as after any failure
 			} else if more {
 				r.tidy()
 			}
 		})
+	})
+}
+
+// Check notices files that have been removed or replaced under the replica, which could go on writing to them for long.
+func (r *Replica) Check() {
+	if r.checking || !r.Usable() || r.err != nil {
+		return
+	}
+	var err error
+	s := r.Store()
+	r.checking = true
+	r.cfg.Loop.Go(func() { err = s.Check() }, func() {
+		if r.checking = false; err != nil {
+			r.Touch(nil)
+		}
 	})
 }
 

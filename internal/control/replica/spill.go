@@ -67,8 +67,8 @@ type spiller struct {
 	spilling     bool // a worker has the files
 }
 
-// held returns the last position that the next daemon would find.
-func (r *Replica) held() store.Position {
+// Held returns the last position that the next daemon would find.
+func (r *Replica) Held() store.Position {
 	if n := len(r.files); n > 0 && r.files[n-1].last.Compare(r.stamp.Position) > 0 {
 		return r.files[n-1].last
 	}
@@ -127,12 +127,12 @@ func (r *Replica) unstage(synced []change) {
 	r.shown = nil
 }
 
-// spill raises held to the end of the queue, if it can.
+// spill raises Held to the end of the queue, if it can.
 func (r *Replica) spill() {
 	if r.spilling || r.err != nil || r.spilledBytes >= maxSpilled || r.cfg.Spills.bytes >= maxNodeSpilled || !r.cfg.MaySpill() {
 		return
 	}
-	s, file := spill{After: r.held()}, spillFile{}
+	s, file := spill{After: r.Held()}, spillFile{}
 	for _, c := range r.queue {
 		switch {
 		case c.position == nil && len(c.written()) > 0:
@@ -160,6 +160,7 @@ func (r *Replica) spill() {
 		}
 		r.files = append(r.files, file)
 		r.countSpilled(file.size)
+		r.setMark()
 		r.endSpilling()
 	})
 }

@@ -47,6 +47,7 @@ type Writer struct {
 	r        *Replica
 	role     Role
 	base     store.Position // the earliest of the disk that the term began with
+	doubt    *doubt         // the replica's, if this is the first term since it was opened
 	shared   bool           // a peer has been sent a position of this term
 	position store.Position // of the last write
 	synced   store.Position // here
@@ -84,7 +85,8 @@ func (r *Replica) Lead(role Role, acknowledged func(error)) {
 	if base == r.stamp.Position {
 		base = r.stamp.Since // earlier terms may have ended with only their first records, which no peer has
 	}
-	r.writer = &Writer{r: r, role: role, base: base, position: store.Position{Term: role.Term}}
+	r.writer = &Writer{r: r, role: role, base: base, position: store.Position{Term: role.Term}, doubt: r.doubt}
+	r.doubt = nil
 	r.writer.late = loop.NewAlarm(r.cfg.Loop, r.writer.advance)
 	r.writer.Write(nil, false, acknowledged)
 }
@@ -150,6 +152,8 @@ func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 		w.synced = position
 		w.advance()
 	}})
+	w.r.issued = position
+	w.r.setMark()
 	// Go runs the newest goroutine first and without a wake-up, and the way through a peer is the longer.
 	for _, l := range w.conns {
 		l.forward(blocks, more)
@@ -208,7 +212,7 @@ func (w *Writer) safe(p store.Position) bool {
 	case synced:
 		return w.peersWith(p) >= 1
 	}
-	return w.peersSuffice(p) && w.r.held().Compare(p) >= 0
+	return w.peersSuffice(p) && w.r.Held().Compare(p) >= 0
 }
 
 // peersSuffice reports whether a position is durable without this replica.

@@ -55,8 +55,9 @@ type Config struct {
 	LedgerFS vfs.FS
 
 	// SpillDir, on SpillFS, is in memory and outlives the daemon. It holds writes that this node's disk is slow to take.
-	SpillFS  vfs.FS
-	SpillDir string
+	// MarkDir, beside it, says how far the ledger and each replica have come.
+	SpillFS           vfs.FS
+	SpillDir, MarkDir string
 
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
 	Intact  bool
@@ -145,7 +146,7 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	if a.spills.FS = cfg.SpillFS; !cfg.Intact {
-		if err := cfg.SpillFS.RemoveAll(cfg.SpillDir); err != nil {
+		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {
 			return nil, err
 		}
 	}
@@ -163,6 +164,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
+		MarkFS: cfg.SpillFS, MarkPath: a.markPath(ledgerMark),
 		Served: cfg.Served || len(folders) > 0, Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err
@@ -186,8 +188,8 @@ func (a *Agent) Start() {
 func (a *Agent) Close() error {
 	errs := []error{a.member.Close()}
 	for _, d := range a.desktops {
-		if d.replica != nil && d.replica.Store() != nil {
-			errs = append(errs, d.replica.Store().Close())
+		if d.replica != nil {
+			errs = append(errs, d.replica.CloseFiles())
 		}
 	}
 	return errors.Join(errs...)

@@ -114,7 +114,7 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.SyncDir(s.desktopsDir()), s.cfg.SpillFS.RemoveAll(s.spillDir(dir)))
+	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.desktopsDir()), fs.SyncDir(s.desktopsDir()), s.forget(dir))
 }
 
 // add follows a move.

@@ -168,7 +168,8 @@ func (d *desktop) openReplica() {
 	d.replica = replica.Open(replica.Config{
 		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
 		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
-		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)),
+		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)), MarkPath: d.markPath(d.Dir(d.name, d.replicaID)),
+		Unlist: func(done func(error)) { d.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
 		MaySpill: func() bool { return d.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.replicaFits() && d.record.MayWrite(m, term)
@@ -216,10 +217,10 @@ func (a *Agent) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
 
 // removeFolder blocks.
 func (a *Agent) removeFolder(dir string) error {
-	if err := store.Remove(a.cfg.FS, path.Join(dir, "disk")); err != nil {
+	if err := cmp.Or(a.forget(dir), store.Remove(a.cfg.FS, path.Join(dir, "disk"))); err != nil {
 		return err
 	}
-	return cmp.Or(a.cfg.SpillFS.RemoveAll(a.spillDir(dir)), a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(a.desktopsDir()))
+	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.MkdirAll(a.desktopsDir()), a.cfg.FS.SyncDir(a.desktopsDir()))
 }
 
 // sweep removes the folders that the ledger gave up while this node was away, and sets aside the others that it does not want (D7).
@@ -275,12 +276,7 @@ func (d *desktop) syncWriter() {
 	term, standby, ok := d.role()
 	if d.writer() == nil {
 		d.replica.Resign()
-		if !ok || !d.replica.Usable() || !d.replicaFits() {
-			return
-		}
-		if d.record.HostedBy(d.cfg.Self) && d.replica.Stamp().Position.Compare(d.record.Floor) < 0 {
-			d.log.Error("this node's copy of the disk has lost acknowledged writes")
-			d.propose(ledger.Unlist{Name: d.name})
+		if !ok || !d.replica.Usable() || !d.replicaFits() || d.record.HostedBy(d.cfg.Self) && !d.fitToHost() {
 			return
 		}
 		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.list}, func(err error) {

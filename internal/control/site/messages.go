@@ -15,7 +15,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{},
 
 	10: replica.Probe{}, 11: replica.Probed{}, 12: replica.Append{}, 13: replica.Appended{},
-	14: replica.Broken{}, 15: replica.Fetch{}, 16: replica.Fetched{}, 17: replica.Busy{},
+	14: replica.Broken{}, 15: replica.Fetch{}, 16: replica.Fetched{}, 17: replica.Busy{}, 18: replica.Ask{}, 19: replica.Told{},
 
 	20: handoff.Prepare{}, 21: handoff.Prepared{}, 22: handoff.Decline{}, 23: handoff.Seal{}, 24: handoff.Sealed{},
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},

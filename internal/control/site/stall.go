@@ -21,7 +21,7 @@ type stall struct {
 // timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
 func (d *desktop) timeStall() {
 	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
-	d.failingSince = d.since(d.failingSince, d.replica != nil && d.replica.Err() != nil || d.cramped())
+	d.failingSince = d.since(d.failingSince, d.replica != nil && (d.replica.Err() != nil || d.replica.Unreadable()) || d.cramped())
 	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
 }
 

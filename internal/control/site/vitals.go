@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ type vitals struct {
 	*Agent
 	monitor   *health.Monitor
 	proposing bool
+	unchecked []string // desktops, in this round
 }
 
 func startVitals(a *Agent) *vitals {
@@ -25,7 +27,25 @@ func startVitals(a *Agent) *vitals {
 		Loop: cmp.Or(a.cfg.LeaseLoop, a.cfg.Loop), Send: a.Send, Partners: v.partners, Sync: v.sync, Waiting: v.waiting, Report: v.report,
 		Space: func() ledger.Space { return a.space },
 	})
+	a.cfg.Loop.After(checkEvery, v.check)
 	return v
+}
+
+// checkEvery is the time between looks at checkAtOnce replicas' files.
+const checkEvery, checkAtOnce = time.Second, 16
+
+func (v *vitals) check() {
+	v.cfg.Loop.After(checkEvery, v.check)
+	if len(v.unchecked) == 0 {
+		v.unchecked = slices.Sorted(maps.Keys(v.desktops))
+	}
+	count := min(len(v.unchecked), checkAtOnce)
+	for _, name := range v.unchecked[:count] {
+		if r := v.Replica(name); r != nil {
+			r.Check()
+		}
+	}
+	v.unchecked = v.unchecked[count:]
 }
 
 // partners returns the next nodes in the site's order that are well.

@@ -34,7 +34,7 @@ func newSite(t *testing.T, hook memfs.Hook) map[cluster.Node]*site.Handle {
 		fs := memfs.New()
 		fs.SetHook(hook)
 		handles[node], err = site.OpenHandle(site.Config{
-			Self: self, Roster: roster, Memory: 1 << 30, FailoverAfter: time.Hour, FS: fs, LedgerFS: fs, SpillFS: memfs.New(), SpillDir: "/spills", Dir: "/data",
+			Self: self, Roster: roster, Memory: 1 << 30, FailoverAfter: time.Hour, FS: fs, LedgerFS: fs, SpillFS: memfs.New(), SpillDir: "/spills", MarkDir: "/marks", Dir: "/data",
 			Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler),
 			Send: func(to cluster.Node, msg any) {
 				decoded, err := site.Messages.Decode(site.Messages.Append(nil, msg))

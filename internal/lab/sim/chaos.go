@@ -228,6 +228,8 @@ func (w *world) spoil(n *node, old *memfs.FS) *fault {
 		func() *fault { return n.crashOnto(old) },
 		func() *fault { return n.crashOnto(memfs.New()) },
 		func() *fault { return n.damageStore(d) },
+		func() *fault { return n.putBack(old, pick(w, dataDir, desktopsDir, ledgerFile)) },
+		n.loseSpills,
 		func() *fault {
 			if n.rot(d, w.rand.IntN(len(blocks))) {
 				w.begin("rot is met like any other fault", func() {}, n).heal()

@@ -65,7 +65,7 @@ func openDaemon(n *node) (*daemon, error) {
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
 		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
-		SpillFS: n.ram, SpillDir: "spills",
+		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks",
 		Intact: n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Served: n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },

@@ -64,7 +64,7 @@ func (n *node) crashOnto(disk *memfs.FS) *fault {
 
 // segment returns the file of the node's replica, and its content, if it has one.
 func (n *node) segment(d *desktop) (name string, content []byte) {
-	dir := path.Join(dataDir, "desktops", d.name+"."+d.id, "disk")
+	dir := path.Join(desktopsDir, d.name+"."+d.id, "disk")
 	files, _ := n.fs.List(dir)
 	if len(files) == 0 {
 		return "", nil
@@ -98,7 +98,7 @@ func (n *node) damage(file string) *fault {
 	return f
 }
 
-func (n *node) damageLedger() *fault { return n.damage(path.Join(dataDir, "ledger")) }
+func (n *node) damageLedger() *fault { return n.damage(ledgerFile) }
 
 // damageStore costs a process on the node its life, since its node can no longer vouch for the disk.
 func (n *node) damageStore(d *desktop) *fault {

@@ -97,6 +97,7 @@ func (d *disaster) recovered() cluster.Site {
 // end gives up the standbys that are left, which is refused unless their sites have heard of the recovery.
 func (d *disaster) end() {
 	d.rest()
+	d.run(recovery) // a node that was cut off for less than its lease has yet to catch up
 	for _, at := range []cluster.Node{"a/1", "c/1", "d/1"} {
 		if rec := d.record(at); rec.Presence == ledger.Away {
 			d.command(at.Site(), ledger.Discard{Name: rec.Name, Term: rec.Term})

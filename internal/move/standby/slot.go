@@ -199,7 +199,7 @@ func (sl *slot) load(dir string, pages int) (*Memory, error) {
 		if err == nil {
 			_ = os.RemoveAll(filepath.Join(dir, scratchFolder)) // left by a crash
 			return storedMemory(s, sl.log), nil
-		} else if !errors.Is(err, store.ErrDamaged) {
+		} else if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrUnreadable) {
 			return nil, err
 		}
 		sl.log.Warn("a copy of a desktop's memory is damaged, and will be replaced", "error", err)

@@ -30,7 +30,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -54,6 +56,18 @@ const (
 
 // ErrDamaged means that something which had been synced is no longer as it was written.
 var ErrDamaged = errors.New("synced data is damaged")
+
+// ErrUnreadable means that the disk has answered a read with an error, as for a bad sector, or that the file has become short.
+// That may pass, so it never makes a record count as torn.
+var ErrUnreadable = errors.New("the disk cannot read it")
+
+func readAt(r io.ReaderAt, p []byte, offset int64) error {
+	_, err := r.ReadAt(p, offset)
+	if err == nil || errors.Is(err, fs.ErrClosed) || errors.Is(err, syscall.ENOMEM) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -81,7 +95,7 @@ func readPreamble(r io.ReaderAt, size int64) (int64, error) {
 		return 0, fmt.Errorf("%w: the file has only %d bytes", ErrDamaged, size)
 	}
 	b := make([]byte, Start)
-	if _, err := r.ReadAt(b, 0); err != nil {
+	if err := readAt(r, b, 0); err != nil {
 		return 0, err
 	}
 	if string(b[:4]) != magic || binary.LittleEndian.Uint32(b[16:]) != Checksum(b[:16]) {
@@ -130,7 +144,7 @@ func readRecord(r io.ReaderAt, offset, limit int64) (Record, error) {
 		return Record{}, badRecord(offset)
 	}
 	b := make([]byte, min(firstRead, limit-offset))
-	if _, err := r.ReadAt(b, offset); err != nil {
+	if err := readAt(r, b, offset); err != nil {
 		return Record{}, err
 	}
 	head, body := int64(binary.LittleEndian.Uint32(b[4:])), int64(binary.LittleEndian.Uint32(b[8:]))
@@ -140,7 +154,7 @@ func readRecord(r io.ReaderAt, offset, limit int64) (Record, error) {
 	bodyAt := Overhead + head
 	if have := int64(len(b)); have < bodyAt {
 		b = append(b, make([]byte, bodyAt-have)...)
-		if _, err := r.ReadAt(b[have:], offset+have); err != nil {
+		if err := readAt(r, b[have:], offset+have); err != nil {
 			return Record{}, err
 		}
 	}

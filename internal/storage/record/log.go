@@ -139,7 +139,7 @@ func (l *Log) fail(err error) error {
 // Summary returns the last record of a sealed log, and reads no other.
 func (l *Log) Summary() (Record, error) {
 	pointer := make([]byte, pointerSize)
-	if _, err := l.file.ReadAt(pointer, l.end-pointerSize); err != nil {
+	if err := readAt(l.file, pointer, l.end-pointerSize); err != nil {
 		return Record{}, fmt.Errorf("read log %s: %w", l.path, err)
 	}
 	offset := int64(min(binary.LittleEndian.Uint64(pointer), uint64(l.end)))
@@ -153,8 +153,22 @@ func (l *Log) Summary() (Record, error) {
 	return r, nil
 }
 
-// ReadAt reads bodies in place, unchecked. It implements io.ReaderAt.
-func (l *Log) ReadAt(p []byte, offset int64) (int, error) { return l.file.ReadAt(p, offset) }
+// ReadAt fills p with bodies in place, unchecked.
+func (l *Log) ReadAt(p []byte, offset int64) error { return readAt(l.file, p, offset) }
+
+// At reports whether the file at path is still this log's, and has not been overwritten with an earlier state of itself.
+func (l *Log) At(path string) (bool, error) {
+	size, err := l.file.Size()
+	if err != nil || size < l.end {
+		return false, err
+	}
+	if l.refusal == nil {
+		if watermark, err := readPreamble(l.file, size); err == nil && watermark < l.synced {
+			return false, nil
+		}
+	}
+	return l.file.At(path)
+}
 
 // End returns the offset after the last record.
 func (l *Log) End() int64 { return l.end }

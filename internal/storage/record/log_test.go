@@ -27,7 +27,7 @@ func load(fs vfs.FS) (l *Log, contents []string, err error) {
 	for i := 0; err == nil && i < len(records); i++ {
 		body := make([]byte, records[i].End-records[i].Body)
 		if len(body) > 0 {
-			_, err = l.ReadAt(body, records[i].Body)
+			err = l.ReadAt(body, records[i].Body)
 		}
 		contents = append(contents, string(records[i].Head)+string(body))
 	}

@@ -140,7 +140,7 @@ func (l *Log) rewriteNext() (Record, error) {
 	defer buffers.Put(buffer)
 	length := int(r.End - l.end)
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	if _, err := l.file.ReadAt(*buffer, l.end); err != nil {
+	if err := readAt(l.file, *buffer, l.end); err != nil {
 		return Record{}, err
 	}
 	if Checksum((*buffer)[r.Body-l.end:]) != r.bodyChecksum {

@@ -46,6 +46,9 @@ const (
 // to Remove the store and copy it from another replica.
 var ErrDamaged = record.ErrDamaged
 
+// ErrUnreadable means that the disk cannot read that metadata. If that lasts, the store is as good as damaged.
+var ErrUnreadable = record.ErrUnreadable
+
 // A head describes one Append, or a sealed segment.
 type head struct {
 	needs   segmentID

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -15,23 +16,28 @@ import (
 // Open opens the store in dir, or creates it, with room for the given number of
 // pages. All that the store then shows is durable. A store may be open only once
 // at a time.
-func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
+func Open(fs vfs.FS, dir string, pages int) (*Store, error) { return open(fs, dir, pages, true) }
+
+// Reopen is Open for a store that has existed, so that one which is missing is damaged.
+func Reopen(fs vfs.FS, dir string, pages int) (*Store, error) { return open(fs, dir, pages, false) }
+
+func open(fs vfs.FS, dir string, pages int, create bool) (*Store, error) {
 	if pages < 0 || pages > hashtree.MaxPages {
 		return nil, fmt.Errorf("open store %s: cannot hold %d pages; the limit is %d", dir, pages, hashtree.MaxPages)
 	}
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages), staged: map[page.Number]stagedBlock{}}
-	if err := s.load(); err != nil {
+	if err := s.load(create); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Store) load() error {
+func (s *Store) load(create bool) error {
 	found, err := listSegments(s.fs, s.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if len(found) == 0 {
+	if len(found) == 0 && create {
 		if err := s.fs.MkdirAll(s.dir); err != nil {
 			return err
 		}
@@ -111,6 +117,25 @@ func (s *Store) check(h head, newest segmentID) error {
 	for _, e := range h.entries {
 		if err := s.checkRange(e.number, 1); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// Check makes the store refuse changes if a file of it has been removed, replaced or cut short while it was open.
+func (s *Store) Check() error {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	return s.refuse(s.checkFiles())
+}
+
+// checkFiles comes before a file is made or replaced, so that another store's folder is never added to. The caller holds tidying.
+func (s *Store) checkFiles() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for _, seg := range s.segments {
+		if same, err := seg.At(seg.path(s.dir)); !same {
+			return cmp.Or(err, fmt.Errorf("%s has been removed or replaced while it was in use", seg.path(s.dir)))
 		}
 	}
 	return nil

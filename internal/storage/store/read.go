@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-// A RotError reports a block whose data is no longer what was stored.
+// A RotError reports a block whose data is no longer what was stored, or cannot be read.
 // Appending the block again repairs it.
 type RotError struct {
 	Number page.Number
@@ -162,8 +163,26 @@ func (s *Store) readSpan(r run, span []byte) error {
 		return nil
 	}
 	seg := s.open[r.file]
-	if _, err := seg.ReadAt(span, r.start); err != nil {
+	err := seg.ReadAt(span, r.start)
+	if errors.Is(err, record.ErrUnreadable) {
+		return s.readEach(seg, r, span)
+	}
+	if err != nil {
 		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(span), r.start, seg.path(s.dir), err)
+	}
+	return nil
+}
+
+// readEach reads a run's blocks without the bytes between them. The first that cannot be read has rotted.
+func (s *Store) readEach(seg *segment, r run, span []byte) error {
+	for _, e := range r.entries {
+		if e.length == 0 {
+			continue
+		}
+		if err := seg.ReadAt(r.data(span, e), int64(e.offset)); err != nil {
+			seg.unreadable.Store(true)
+			return fmt.Errorf("%w: %w", &RotError{Number: e.number, Hash: e.hash}, err)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,9 @@ func (s *Store) startRewrite(run []*segment) (err error) {
 	w := &rewrite{run: run, draft: s.newSegment(span{run[0].first, run[len(run)-1].last})}
 	for _, seg := range run {
 		h, err := seg.summary()
+		if errors.Is(err, record.ErrUnreadable) || errors.Is(err, ErrDamaged) {
+			h, err = s.recall(seg)
+		}
 		if err != nil {
 			return err
 		}
@@ -51,12 +55,39 @@ func (s *Store) startRewrite(run []*segment) (err error) {
 		}
 	}
 	w.todo = distinct(w.todo)
+	if err := s.checkFiles(); err != nil {
+		return err
+	}
 	if w.draft.Log, err = record.Create(s.fs, filepath.Join(s.dir, draftName)); err != nil {
 		return err
 	}
 	s.adopt(w.draft)
 	s.setRewrite(w)
 	return nil
+}
+
+// recall stands in for a segment's summary. It has the pages that are alive there, and drops those that an older segment has in vain.
+func (s *Store) recall(seg *segment) (head, error) {
+	h := head{stamp: seg.stamp}
+	for _, older := range s.segments[:slices.Index(s.segments, seg)] { // only Tidy and Close change segments
+		theirs, err := older.summary()
+		if err != nil {
+			return head{}, err
+		}
+		for _, e := range theirs.entries {
+			h.entries = append(h.entries, entry{number: e.number, hash: page.Absent})
+		}
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for key, g := range s.index.groups {
+		for i, file := range g.files {
+			if file == seg.serial {
+				h.entries = append(h.entries, s.index.get(key*groupSize+page.Number(i)))
+			}
+		}
+	}
+	return h, nil
 }
 
 func (s *Store) setRewrite(w *rewrite) {
@@ -73,19 +104,21 @@ func (s *Store) continueRewrite() error {
 		return s.finishRewrite(w)
 	}
 	var entries []entry
-	for size := 0; size < s.sizes.step && len(w.todo) > 0; {
-		count := min(len(w.todo), (s.sizes.step-size+page.Size-1)/page.Size, lockedPages)
-		for _, e := range s.lookUp(count, func(i int) page.Number { return w.todo[i] }) {
+	todo := w.todo
+	for size := 0; size < s.sizes.step && len(todo) > 0; {
+		count := min(len(todo), (s.sizes.step-size+page.Size-1)/page.Size, lockedPages)
+		for _, e := range s.lookUp(count, func(i int) page.Number { return todo[i] }) {
 			if size += entrySize; w.holds(e.extent) || e.hash == page.Absent {
 				entries, size = append(entries, e), size+int(e.length)
 			}
 		}
-		w.todo = w.todo[count:]
+		todo = todo[count:]
 	}
 	data, err := s.fetch(entries) // only Tidy and Close change open
 	if err != nil {
 		return err
 	}
+	w.todo = todo
 	body := w.draft.End() + record.Overhead
 	end := place(entries, w.draft.serial, body)
 	if w.summary.entries = append(w.summary.entries, entries...); end == body {
@@ -97,7 +130,7 @@ func (s *Store) continueRewrite() error {
 
 func (s *Store) finishRewrite(w *rewrite) error {
 	// Whatever replaced the blocks that were left out must be durable before they go.
-	if err := s.Sync(); err != nil {
+	if err := cmp.Or(s.Sync(), s.checkFiles()); err != nil {
 		return err
 	}
 	s.mu.RLock()
@@ -147,6 +180,6 @@ func (s *Store) repoint(w *rewrite) {
 		delete(s.index.live, old.serial)
 	}
 	at := slices.Index(s.segments, w.run[0])
-	w.draft.used, w.draft.drops = w.draft.End(), dropped
+	w.draft.used, w.draft.drops, w.draft.stamp = w.draft.End(), dropped, w.summary.stamp
 	s.segments, s.rewrite = slices.Replace(s.segments, at, at+len(w.run), w.draft), nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -33,7 +34,10 @@ type segment struct {
 	*record.Log
 	serial serial
 
+	unreadable atomic.Bool // in part, so no repair is appended to it for long
+
 	// Guarded by the store's mu.
+	stamp Stamp // of its last record
 	used  int64 // bytes, without the zeros after the records
 	drops int   // entries of its summary that drop a page
 }

@@ -118,7 +118,7 @@ func (s *Store) apply(seg *segment, h head, end int64) {
 		s.index.set(e)
 		s.uncover(e.number)
 	}
-	seg.used, s.stamp = end, h.stamp
+	seg.used, seg.stamp, s.stamp = end, h.stamp, h.stamp
 }
 
 func (s *Store) checkRange(first page.Number, count int) error {

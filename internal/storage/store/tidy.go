@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -34,6 +35,7 @@ var defaultSizes = sizes{slack: 512 << 10, minSegment: 4 << 20, maxSegment: 64 <
 // be called after writing, and again while it reports more: the store then stays within about
 // 1.5 times its live data. Segments in which nothing was replaced are left alone, unless they are
 // small. Tidy changes nothing that readers can see, and a rotten block stays rotten.
+// One that it cannot read gives a *RotError, at no harm to the store. The rewrite goes on once that block has been appended again.
 func (s *Store) Tidy() (more bool, err error) {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
@@ -51,6 +53,9 @@ func (s *Store) Tidy() (more bool, err error) {
 		} else {
 			err = s.startRewrite(run)
 		}
+	}
+	if _, rot := errors.AsType[*RotError](err); rot {
+		return false, err
 	}
 	if err != nil {
 		return false, s.refuse(err)
@@ -93,7 +98,7 @@ func (s *Store) usage() (u usage) {
 		live, garbage = live+w.live, garbage+w.garbage
 	}
 	u.segmentSize = min(max(live/segmentPart, s.sizes.minSegment), s.sizes.maxSegment)
-	u.full = s.newest().used >= u.segmentSize
+	u.full = s.newest().used >= u.segmentSize || s.newest().unreadable.Load()
 	u.wasteful = s.rewrite != nil || garbage > live*garbageFifths/5+s.sizes.slack
 	u.overgrown = garbage > live+2*s.sizes.maxSegment
 	return u
@@ -154,6 +159,9 @@ func (s *Store) chooseRun(segmentSize int64) []*segment {
 
 // startSegment seals the newest segment first, so that only the last can ever have a torn tail.
 func (s *Store) startSegment() (err error) {
+	if err := s.checkFiles(); err != nil {
+		return err
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	var sealed *segment
@@ -175,7 +183,7 @@ func (s *Store) follow(sealed *segment, drops int) (err error) {
 	s.adopt(next)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sealed.used, sealed.drops = sealed.End(), drops
+	sealed.used, sealed.drops, sealed.stamp = sealed.End(), drops, s.stamp
 	s.segments = append(s.segments, next)
 	return nil
 }

@@ -110,6 +110,15 @@ func (f *file) Size() (size int64, err error) {
 	return size, err
 }
 
+func (f *file) At(path string) (same bool, err error) {
+	err = f.do(OpSize, func(bool) error {
+		p, err := f.fs.existing(path)
+		same = err == nil && p.inode() == f.inode
+		return nil
+	})
+	return same, err
+}
+
 func (f *file) Sync() error {
 	return f.do(OpSync, func(failed bool) error {
 		n := f.inode

@@ -1,0 +1,39 @@
+package site
+
+import (
+	"cmp"
+	"path"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+)
+
+// ledgerMark is no desktop's folder, since those have a dot.
+const ledgerMark = "ledger"
+
+func (a *Agent) markPath(dir string) string { return path.Join(a.cfg.MarkDir, path.Base(dir)) }
+
+// forget removes what is kept in memory of a desktop's folder, before the folder goes. It blocks.
+func (a *Agent) forget(dir string) error {
+	return cmp.Or(a.cfg.SpillFS.RemoveAll(a.markPath(dir)), a.cfg.SpillFS.RemoveAll(a.spillDir(dir)))
+}
+
+// fitToHost reports whether this node's copy has every acknowledged write, as far as the ledger (D4) and the peers (D8) can tell.
+func (d *desktop) fitToHost() bool {
+	if d.replica.Held().Compare(d.record.Floor) < 0 {
+		d.log.Error("this node's copy of the disk has lost acknowledged writes")
+		d.propose(ledger.Unlist{Name: d.name})
+		return false
+	}
+	peers := slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool {
+		return n == d.cfg.Self.Node || d.ledger.Nodes[n].Health >= ledger.Gone
+	})
+	return d.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.joined}, peers)
+}
+
+// dispensable reports whether the other replicas are listed, on nodes that can use their disks.
+func (d *desktop) dispensable() bool {
+	return len(d.record.Replicas) > 1 && !slices.ContainsFunc(d.record.Replicas, func(m cluster.Member) bool { return m.Node != d.cfg.Self.Node && !d.ledger.Live(m) })
+}

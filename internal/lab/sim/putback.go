@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+)
+
+// This file has the faults by which a node's files go back or fail while its machine goes on running.
+
+var (
+	desktopsDir = path.Join(dataDir, "desktops")
+	ledgerFile  = path.Join(dataDir, "ledger")
+)
+
+// copyBack makes a file or a folder what it is in old, as rsync would.
+func (w *world) copyBack(fs, old *memfs.FS, name string) {
+	w.must(fs.RemoveAll(name))
+	if content, err := vfs.ReadFile(old, name); err == nil {
+		w.must(vfs.WriteFile(fs, name, content))
+	} else if children, err := old.List(name); err == nil {
+		w.must(fs.MkdirAll(name))
+		for _, child := range children {
+			w.copyBack(fs, old, path.Join(name, child))
+		}
+	}
+}
+
+// spoilCopies allows for the node's loss of acknowledged writes, which costs its processes their lives.
+func (n *node) spoilCopies() {
+	n.rolledBack, n.w.spoiled[n.site] = true, n
+	for _, p := range n.guests {
+		p.doomed = true
+	}
+}
+
+// putBack kills the daemon, and puts part of its data folder back to an older state.
+func (n *node) putBack(old *memfs.FS, part string) *fault {
+	f := n.crashDaemon()
+	n.w.logf("FAULT", "%s is put back on %s", part, n)
+	n.fs.SetHook(nil)
+	n.w.copyBack(n.fs, old, part)
+	n.fs.SetHook(n.diskFault)
+	if n.w.spoiled[n.site] = n; part != ledgerFile {
+		n.spoilCopies()
+	}
+	return f
+}
+
+// loseSpills kills the daemon, and removes the writes that its disk has yet to take.
+func (n *node) loseSpills() *fault {
+	f := n.crashDaemon()
+	n.w.logf("FAULT", "the spills are removed on %s", n)
+	n.w.must(n.ram.RemoveAll("spills"))
+	n.spoilCopies()
+	return f
+}
+
+// badSectors makes reads fail in the files that the node now has for a desktop.
+func (n *node) badSectors(d *desktop) *fault {
+	newest, _ := n.segment(d)
+	return n.failDisk("sectors cannot be read", func(op memfs.Op, name string) error {
+		if op == memfs.OpRead && strings.HasPrefix(name, path.Dir(newest)) && name <= newest {
+			return syscall.EIO
+		}
+		return nil
+	})
+}

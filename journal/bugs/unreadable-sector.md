@@ -1,0 +1,16 @@
+# A bad sector was an I/O error for the desktop
+
+**Found by** the review of cf2d4c0.
+
+**How it showed.** Reads that the host's disk answered with EIO failed for good, though both peers had the blocks.
+
+**Cause.** Only wrong bytes counted as rot. Any other failure of a read went to the guest, was retried for ever in a copy, and closed the store in a compaction.
+
+**Fix.** A span that cannot be read is read block by block, and the first that fails is rotten, so it is fetched. Its segment takes no more records.
+A compaction waits for that repair. It does not carry the block over as rotten, since a passing error on all three nodes would then destroy it. It does without a summary that it cannot read.
+A store that cannot be opened for 3 s is rebuilt, but only while the other replicas are well, and an unreadable ledger is copied from the other nodes. A host whose mended blocks stay unreadable resigns after `failover_after`.
+Layers already treated every failed read as corruption.
+
+**Cost.** None without a fault. Blocks are mended one at a time, with a sync each.
+
+**Test.** `TestUnreadableSectors` in `internal/lab/sim`, and `TestARewriteWaitsForUnreadableBlocksToBeMended` in `internal/storage/store`.
