@@ -60,9 +60,9 @@ func (n *node) loseSpills() *fault {
 }
 
 // badSectors makes reads fail in the files that the node now has for a desktop.
-func (n *node) badSectors(d *desktop) *fault {
+func (n *node) badSectors(d *desktop) {
 	newest, _ := n.segment(d)
-	return n.failDisk("sectors cannot be read", func(op memfs.Op, name string) error {
+	n.failDisk("sectors cannot be read", func(op memfs.Op, name string) error {
 		if op == memfs.OpRead && strings.HasPrefix(name, path.Dir(newest)) && name <= newest {
 			return syscall.EIO
 		}
