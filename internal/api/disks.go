@@ -83,12 +83,13 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 	if err := errIfAnother(q, v.Desktop); err != nil {
 		return err
 	}
-	if _, seen, _ := seenDesktop(q); v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
+	_, seen, _ := seenDesktop(q)
+	if v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.open", name, "")
-	if err := passing(s.AttachDisk(ctx, name, conn)); err != nil {
+	if err := passing(s.AttachDisk(ctx, name, seen, conn)); err != nil {
 		return errorf(connect.CodeOf(err), "%s", client.Message(err)) // unwrapped, so that route never passes on a used connection
 	}
 	return nil

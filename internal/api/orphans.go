@@ -116,7 +116,9 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 		return nil, invalid("the checkpoint's root: %.200s", err.Error())
 	}
 	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
-		if err := s.commit(ctx, ledger.Adopt{Sighting: sightingOf(lost)}); err != nil {
+		adopt := ledger.Adopt{Sighting: sightingOf(lost)}
+		s.Site.Do(func() { adopt = s.Site.Agent.Adoption(adopt.Sighting) })
+		if err := s.commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}
 		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {

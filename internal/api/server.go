@@ -42,13 +42,14 @@ const (
 
 // Config says what the server works with. Its functions are called off the site's loop, from many goroutines.
 type Config struct {
-	Site     *site.Handle
-	Roster   *cluster.Roster
-	Members  *roster.Keeper
-	Identity *pki.Identity
-	Depot    *depot.Depot
-	Guests   map[string]guest.Driver
-	Log      *slog.Logger
+	Site       *site.Handle
+	Roster     *cluster.Roster
+	Members    *roster.Keeper
+	Identity   *pki.Identity
+	Depot      *depot.Depot
+	Maintainer *depot.Maintainer
+	Guests     map[string]guest.Driver
+	Log        *slog.Logger
 
 	// BesideOlder reports whether some node of the cluster runs the release before.
 	BesideOlder func(context.Context) bool
@@ -91,7 +92,7 @@ type Config struct {
 
 	// AttachDisk serves NBD on conn until it ends. It is called only on the desktop's host.
 	// The caller dials again after any error but a *connect.Error that refuses it.
-	AttachDisk func(ctx context.Context, desktop string, conn net.Conn) error
+	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn) error
 }
 
 type server struct {

@@ -79,8 +79,10 @@ func lacks(layers []string, holdings []*apiv1.ListLayersResponse_Holding) (all [
 
 func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*apiv1.ListLayersResponse, error) {
 	if q.GetThisNode() {
-		layers, err := s.Depot.List()
-		return &apiv1.ListLayersResponse{Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: texts(layers)}}}, err
+		layers, err := s.Depot.Sound()
+		return &apiv1.ListLayersResponse{
+			Holdings: []*apiv1.ListLayersResponse_Holding{{Node: string(s.self), Layers: texts(layers)}}, Unobtainable: texts(s.Maintainer.Unobtainable()),
+		}, err
 	}
 	site, err := s.chooseSite(q.GetSite())
 	if err != nil {
@@ -94,9 +96,7 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 		return nil, err
 	}
 	nodes := s.Roster.Nodes(site)
-	for i, r := range gather(ctx, nodes, layersWithin, func(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
-		return atNode(ctx, s, node, peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
-	}) {
+	for i, r := range gather(ctx, nodes, layersWithin, s.layersOf) {
 		if answer.Holdings = append(answer.Holdings, r.value.GetHoldings()...); r.err != nil {
 			answer.UnreachableNodes = append(answer.UnreachableNodes, string(nodes[i]))
 		}

@@ -23,8 +23,14 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 		return nil, err
 	}
 	answer, request := new(apiv1.VerifyImageResponse), new(apiv1.VerifyLayersRequest)
-	if q.GetName() != "" {
-		var found []*apiv1.Image
+	var found []*apiv1.Image
+	if q.GetName() == "" {
+		listed, err := s.ListImages(ctx, &apiv1.ListImagesRequest{Site: q.GetSite()})
+		if err != nil {
+			return nil, err
+		}
+		found = listed.GetImages()
+	} else {
 		if found, answer.Unreachable, err = s.findImages(ctx, "", q.GetName(), ""); err != nil {
 			return nil, err
 		}
@@ -44,7 +50,32 @@ func (s *server) VerifyImage(ctx context.Context, q *apiv1.VerifyImageRequest) (
 			answer.Unreachable = append(answer.Unreachable, string(nodes[i]))
 		}
 	}
+	answer.Missing = s.missingImages(ctx, slices.DeleteFunc(found, func(image *apiv1.Image) bool { return !slices.Contains(sites, cluster.Site(image.GetSite())) }), answer.GetChecks())
 	return answer, nil
+}
+
+// missingImages returns those with a layer that no check has found, and that no other node has either.
+func (s *server) missingImages(ctx context.Context, images []*apiv1.Image, checks []*apiv1.LayerCheck) []*apiv1.Image {
+	held := map[string]bool{}
+	for _, check := range checks {
+		held[check.GetLayer()] = held[check.GetLayer()] || check.GetState() != apiv1.LayerState_LAYER_STATE_ABSENT
+	}
+	whole := func(image *apiv1.Image) bool {
+		return !slices.ContainsFunc(image.GetLayers(), func(layer string) bool { return !held[layer] })
+	}
+	if images = slices.DeleteFunc(images, whole); len(images) == 0 {
+		return nil
+	}
+	var nodes []cluster.Node
+	for _, site := range s.sites() {
+		nodes = append(nodes, s.Roster.Nodes(site)...)
+	}
+	for _, layers := range s.holdings(ctx, nodes) {
+		for _, layer := range layers {
+			held[layer] = true
+		}
+	}
+	return slices.DeleteFunc(images, whole)
 }
 
 func (s *server) VerifyLayers(ctx context.Context, q *apiv1.VerifyLayersRequest) (*apiv1.VerifyLayersResponse, error) {

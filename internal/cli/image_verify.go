@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func newImageVerifyCommand() *cobra.Command {
 		Long: `Have each node read every block of an image's layers, or of all its layers, and repair
 what is wrong from another node. It fetches no layer that a node does not have.
 
-The exit code is 1 if a copy is left damaged.`,
+The exit code is 1 if a copy is left damaged, or if no node has a layer of an image that a site lists.`,
 		Example: "  driftdesk image verify office\n  driftdesk image verify --site harbor",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
@@ -40,6 +41,13 @@ The exit code is 1 if a copy is left damaged.`,
 		var damaged error
 		if bad := counts[apiv1.LayerState_LAYER_STATE_BAD]; bad > 0 {
 			damaged = exitf(exitFailed, "%d of the copies could not be repaired; if no node has a good one, import the same disk again", bad)
+		}
+		var missing []string
+		for _, image := range answer.GetMissing() {
+			missing = append(missing, image.GetName()+" at "+image.GetSite())
+		}
+		if len(missing) > 0 {
+			damaged = cmp.Or(damaged, exitf(exitFailed, "no node that answers has all the layers of %s; import the same disk again", strings.Join(missing, ", ")))
 		}
 		return cmp.Or(output(answer, func(w io.Writer) { printChecks(w, answer.GetChecks(), counts) }), damaged, incomplete(answer.GetUnreachable()))
 	})

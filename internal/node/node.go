@@ -214,7 +214,7 @@ func (n *node) run(ctx context.Context) error {
 		return api.Serve(ctx, clients, api.Config{
 			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, BesideOlder: n.mail.transport.AnyOlder, Log: n.log,
 			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
-			Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
+			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
 		})
 	})
@@ -254,7 +254,9 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Erase: n.erase,
+		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter,
+		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
+		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
 	if err != nil {
 		return err
@@ -308,11 +310,11 @@ func (n *node) changed(d *ledger.Desktop) {
 	n.shelf.Changed(n.site.Agent.State(), d)
 }
 
-func (n *node) erase(e ledger.Erasure) error {
+func (n *node) erase(ctx context.Context, e ledger.Erasure) error {
 	if err := n.shelf.Erase(e.Name, e.ID); err != nil || e.Layer == page.Absent {
 		return err
 	}
-	return n.maintainer.Erase(e.Layer)
+	return n.maintainer.Erase(ctx, e.Layer)
 }
 
 func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {

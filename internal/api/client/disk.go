@@ -19,7 +19,7 @@ import (
 // Client's patience bounds only this call. Later requests wait for as long as their contexts
 // last, and fail for good once the cluster refuses the disk, as it does a deleted desktop's.
 func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) {
-	var opened atomic.Bool
+	var opened atomic.Pointer[nbd.Client]
 	deadline := time.Now().Add(c.patience)
 	q := &apiv1.OpenDiskRequest{Name: desktop}
 	if err := Bind(ctx, c, q); err != nil { // or writes could follow the name to another desktop
@@ -29,19 +29,24 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 		if errors.Is(err, io.EOF) {
 			err = connect.NewError(connect.CodeUnavailable, errors.New("the node closed the disk's stream"))
 		}
-		if Refused(err) || !opened.Load() && time.Now().After(deadline) {
+		device := opened.Load()
+		if device != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition { // an idle client would not dial again to hear it
+			device.Fail(err)
+		}
+		if Refused(err) || device == nil && time.Now().After(deadline) {
 			return nbd.Permanent(err)
 		}
 		return err
 	}
-	defer opened.Store(true)
-	return nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
+	device, err := nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
 		conn, err := tunnel.Dial(ctx, c, desktop, q.GetSeen())
 		if err != nil {
 			return nil, judge(err)
 		}
 		return judgedConn{conn, judge}, nil
 	}, "")
+	opened.Store(device)
+	return device, err
 }
 
 type judgedConn struct {

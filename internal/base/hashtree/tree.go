@@ -128,6 +128,17 @@ func (t *Tree) Root() page.Hash {
 	return t.hash
 }
 
+// Extends reports whether root is that of the same pages in a tree of this capacity, or of any lesser one.
+func (t *Tree) Extends(root page.Hash) bool {
+	for range t.top {
+		if root == t.Root() {
+			return true
+		}
+		root = sum(&[Fanout]page.Hash{root})
+	}
+	return root == t.Root()
+}
+
 // Clone returns an independent tree that shares t's memory until either is Set.
 // It costs as much as Root. The two may then be used from different goroutines.
 func (t *Tree) Clone() *Tree {

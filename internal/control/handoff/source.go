@@ -67,6 +67,9 @@ func (s *Source) Pause(now clock.Time) bool {
 	return true
 }
 
+// Released reports whether ownership may have passed.
+func (s *Source) Released() bool { return s.phase == released }
+
 // Abandon gives the attempt up, unless RELEASE has been sent (M8).
 func (s *Source) Abandon(reason string) {
 	if s.phase < released {

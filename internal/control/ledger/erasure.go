@@ -212,3 +212,8 @@ func (c Erased) apply(t *txn) error {
 	})
 	return nil
 }
+
+// Precedes reports whether a deletion can only have followed the attempt. One by a ledger that has been forced since may be a stale twin's.
+func (a *Attempt) Precedes(deletion Sighting) bool {
+	return deletion.Epoch > a.Epoch && deletion.Epoch-a.Epoch < epochLead/2
+}

@@ -101,14 +101,18 @@ func (s *State) nextStep(d *Desktop, now time.Time) Step {
 		step.move, step.Obstacle = s.wayOut(d, now)
 		step.Due = step.Obstacle == ""
 	case d.Joining == "":
-		step.Due = slices.ContainsFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
-			return !s.Removing(n) && indexOf(d.Replicas, n) < 0 && !slices.Contains(d.Shunned, n) && s.storing(d.Spec, 0)(n)
-		})
-		if !step.Due {
+		if step.Due = s.hasSpare(d); !step.Due {
 			step.Obstacle = "no other node is up and has the disk for its replica"
 		}
 	}
 	return step
+}
+
+// hasSpare reports whether a node could take the place of one of the record's replicas.
+func (s *State) hasSpare(d *Desktop) bool {
+	return slices.ContainsFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
+		return !s.Removing(n) && indexOf(d.Replicas, n) < 0 && !slices.Contains(d.Shunned, n) && s.storing(d.Spec, 0)(n)
+	})
 }
 
 // wayOut returns the drains' next move of a desktop, or why there is none. It tries each destination in turn.

@@ -49,12 +49,10 @@ func (s *State) Needed() map[page.Hash]bool {
 	return needed
 }
 
-// Rollout returns the layers that every node is to hold, and the one node that may bring them over the uplink.
+// Rollout returns the layers of the site's images, which every node is to hold, and the one node that may bring them over the uplink.
 func (s *State) Rollout() (layers []page.Hash, porter cluster.Node) {
 	for _, name := range slices.Sorted(maps.Keys(s.Images)) {
-		if image := s.Images[name]; image.Pushed {
-			layers = append(layers, image.Layers...)
-		}
+		layers = append(layers, s.Images[name].Layers...)
 	}
 	for node, n := range s.Nodes {
 		if n.Health == Up && (porter == "" || node < porter) {
@@ -62,4 +60,17 @@ func (s *State) Rollout() (layers []page.Hash, porter cluster.Node) {
 		}
 	}
 	return layers, porter
+}
+
+// LayersUnder returns the layers under the disks that a node holds or is being given, a standby's too.
+func (s *State) LayersUnder(node cluster.Node) []page.Hash {
+	layers := map[page.Hash]bool{}
+	for _, d := range s.Desktops {
+		if d.Joining == node || indexOf(d.Replicas, node) >= 0 {
+			for _, layer := range d.Spec.Layers {
+				layers[layer] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(layers))
 }

@@ -36,7 +36,7 @@ func TestARolloutHasOnePorterThatIsUp(t *testing.T) {
 	f.do(NameImage{Name: "local", Image: Image{Layers: []page.Hash{{1}}}})
 	f.do(NameImage{Name: "office", Image: Image{Layers: []page.Hash{{2}}, Pushed: true}})
 	layers, porter := f.Rollout()
-	require.Equal(t, []page.Hash{{2}}, layers)
+	require.Equal(t, []page.Hash{{1}, {2}}, layers)
 	require.EqualValues(t, "a/1", porter)
 	require.False(t, f.Uses(page.Hash{2}), "a forecast must not count on a layer that may be on its way")
 

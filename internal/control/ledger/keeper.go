@@ -71,8 +71,42 @@ func (t *txn) rekeep(d *Desktop, on cluster.Node, memory int64, stores func(clus
 // fenceKeeper begins a term for a new keeper, in which replicas take no more from the last.
 func (t *txn) fenceKeeper(d *Desktop) { d.Term = store.Term{Epoch: d.Highest, Index: t.Index} }
 
+// KeepsWhole reports whether the record is of a standby whose replicas are replaced only by whole copies (R5).
+func (s *State) KeepsWhole(d *Desktop) bool { return s.Version >= GuardedSince && d.Presence == Away }
+
+// successor returns the node that must become the keeper before a removal can go on, if there is one. It is a holder, if any is up.
+// A removal does no more than that, since a spare then takes each peer's place as it does a resident's (D2).
+func (s *State) successor(d *Desktop) cluster.Node {
+	nodes := s.holders(d)
+	if d.KeptBy(s.Member(d.Host.Node)) && slices.Contains(nodes, d.Host.Node) && !s.Removing(d.Host.Node) {
+		return ""
+	}
+	if len(nodes) == 0 {
+		nodes = among(NodesOf(d.Replicas), s.upNodes(s.byCopies))
+	}
+	staying := slices.DeleteFunc(slices.Clone(nodes), s.Removing)
+	order := slices.Concat(s.ableIfAny(slices.DeleteFunc(slices.Clone(staying), s.Draining), d.Spec), staying, nodes)
+	if len(order) == 0 || d.KeptBy(s.Member(order[0])) {
+		return ""
+	}
+	return order[0]
+}
+
 // rehousing reports whether a drain can take its next step for a standby, or else why not.
 func (s *State) rehousing(d *Desktop) (due bool, obstacle string) {
+	switch {
+	case !s.KeepsWhole(d):
+	case s.successor(d) != "":
+		return true, ""
+	case !s.Live(d.Host):
+		return false, "none of the nodes that have its standby is up"
+	case d.Joining != "":
+		return false, ""
+	case s.hasSpare(d):
+		return true, ""
+	default:
+		return false, "no other node is up and has the disk for its standby"
+	}
 	staying := slices.DeleteFunc(s.upNodes(s.byCopies), s.Removing)
 	if s.Version >= MendsSince && (len(staying) < 2 || !s.open(staying[0])) {
 		return false, "too few other nodes are up and not being drained to take its standby"
@@ -81,9 +115,17 @@ func (s *State) rehousing(d *Desktop) (due bool, obstacle string) {
 	return len(holders) != 1 || !s.Removing(holders[0]) || d.Host.Node != holders[0] || !s.filling(d), ""
 }
 
-// rehouse takes a standby off the nodes that are being drained. It keeps one that the site lacks the memory
-// to run, since that may change before the desktop comes, and gives up one that it lacks the disks for.
+// rehouse takes a standby off the nodes that are being removed. Entries from before GuardedSince
+// place it afresh, even where the site lacks the memory to run it, and give up one that it lacks the disks for.
 func (t *txn) rehouse(d *Desktop) {
+	if t.KeepsWhole(d) {
+		if next := t.successor(d); next != "" {
+			d.Host, d.Revoked = t.Member(next), false
+			d.Replicas[indexOf(d.Replicas, next)] = d.Host
+			t.fenceKeeper(d)
+		}
+		return
+	}
 	stores := t.storing(d.Spec, 0)
 	_, err := t.rekeep(d, "", d.memory(), stores)
 	if err != nil && t.Version >= MendsSince {

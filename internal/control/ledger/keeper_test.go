@@ -21,8 +21,9 @@ func keeping(t testing.TB, nodes int) fixture {
 	return f
 }
 
-// fill lists the replicas that a standby's keeper would fill, and returns them.
-func (f fixture) fill(name string) (filled []cluster.Node) {
+// fill lists the replicas that the keeper of ann's standby would fill, and returns them.
+func (f fixture) fill() (filled []cluster.Node) {
+	const name = "ann"
 	for _, n := range f.Desktop(name).Copies() {
 		d := f.Desktop(name)
 		c := List{Name: name, Term: d.Term, Unlistings: d.Unlistings, Member: f.Member(n), Replaces: n}
@@ -49,7 +50,7 @@ func TestAStandbyPassesToItsHeirWhenItsKeeperIsLost(t *testing.T) {
 		d := f.Desktop("ann")
 		require.True(t, d.KeptBy(f.Member(was.Heir)), name)
 		require.Positive(t, d.Term.Compare(was.Term), name)
-		require.Len(t, f.fill("ann"), 1, name)
+		require.Len(t, f.fill(), 1, name)
 		require.False(t, f.Degraded(f.Desktop("ann")), name)
 	}
 }
@@ -65,7 +66,7 @@ func TestANodeWithoutTheDiskIsFilledBeforeItKeepsAStandby(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keep.On, chosen)
 
-	require.Equal(t, []cluster.Node{keep.On}, f.fill("ann"))
+	require.Equal(t, []cluster.Node{keep.On}, f.fill())
 	f.do(keep)
 	require.True(t, f.Desktop("ann").KeptBy(f.Member(keep.On)))
 }
@@ -107,7 +108,7 @@ func TestAStandbysKeeperAlwaysHasItsDisk(t *testing.T) {
 			case action == 5:
 				_ = f.try(Evacuate{Name: "ann"})
 			case action == 6:
-				having = append(having, f.fill("ann")...)
+				having = append(having, f.fill()...)
 			case action == 8:
 				f.commit(f.batch(n, Shift{Name: "ann", Term: f.Desktop("ann").Term, To: rapid.SampledFrom(nodes).Draw(rt, "to")}))
 			case action == 7:
@@ -161,4 +162,22 @@ func TestAStandbyLeavesAnAilingKeeperOnlyForANodeThatHasIt(t *testing.T) {
 		require.ElementsMatch(t, holders, d.Copies())
 		require.Equal(t, i == len(holders)-1, f.Ailing(d.Host.Node))
 	}
+}
+
+func TestARemovalWaitsForANodeWithRoomAndGivesUpNoStandby(t *testing.T) {
+	f := keeping(t, 4)
+	f.Version = GuardedSince
+	was := f.Desktop("ann")
+	f.commit(f.batch("a/4", SetSpace{Space{Size: 1 << 30, Free: 1}}))
+	f.do(StartDrain{Node: was.Host.Node, Removing: true})
+	f.do(Evacuate{Name: "ann"})
+	require.ErrorIs(t, f.try(Evacuate{Name: "ann"}), ErrStale)
+	require.Equal(t, was.Replicas, f.Desktop("ann").Replicas)
+	require.Contains(t, f.Evacuation(time.Time{})[0].Obstacle, "has the disk for its standby")
+
+	f.commit(f.batch("a/4", SetSpace{Space{Size: 1 << 30, Free: 1 << 29}}))
+	f.do(Evacuate{Name: "ann"})
+	require.Contains(t, f.Desktop("ann").Copies(), was.Host.Node, "it stays until the spare has been filled")
+	require.Equal(t, []cluster.Node{"a/4"}, f.fill())
+	require.Empty(t, f.Evacuation(time.Time{}))
 }

@@ -192,3 +192,11 @@ func (t *txn) mark(name string, a aspect, m mark) {
 		return nil
 	})
 }
+
+// Handled reports whether the desktop has been started or stopped since it was seen, and whether its hardware has been set.
+func (h *History) Handled(since *Seen) (powered, refitted bool) {
+	if since == nil {
+		return false, false
+	}
+	return h.Marks[aspectPower].Revision > since.Revision, h.Marks[aspectHardware].Revision > since.Revision
+}

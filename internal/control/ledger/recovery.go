@@ -47,7 +47,10 @@ type Recovery struct {
 }
 
 // Adopt makes its proposer the keeper of an orphaned standby, so that it can put its checkpoint back. The sighting is the latest of the desktop.
-type Adopt struct{ Sighting }
+type Adopt struct {
+	Sighting
+	DiskBytes int64 `cbor:",omitempty"` // of the checkpoint, to which a disk that has shrunk since grows again
+}
 
 func (Adopt) needs() int { return CheckpointsSince }
 
@@ -59,6 +62,10 @@ func (c Adopt) apply(t *txn) error {
 		}
 		if !d.KeptBy(t.by) {
 			d.Host, d.Replicas[i], d.Revoked = t.by, t.by, false
+			t.fenceKeeper(d)
+		}
+		if lacked := c.DiskBytes - d.Spec.DiskBytes; lacked > 0 && t.Version >= GuardedSince {
+			d.Spec.DiskBytes, d.Spec.Grown = c.DiskBytes, d.Spec.Grown+lacked
 			t.fenceKeeper(d)
 		}
 		return nil

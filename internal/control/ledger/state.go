@@ -28,7 +28,7 @@ type Image struct {
 	Layers []page.Hash
 	Size   int64
 
-	// Pushed means that every node of the site is to hold the layers, which may not have reached the site yet.
+	// Pushed means that the layers may not have reached the site yet.
 	Pushed bool `cbor:",omitempty"`
 }
 

@@ -269,6 +269,7 @@ func (r *Replica) committed(job *commit) {
 	if r.unread++; !errors.Is(job.err, store.ErrUnreadable) {
 		r.unread = 0
 	}
+	r.damaged = r.damaged || errors.Is(job.err, store.ErrLarger)
 	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged) || r.unread > unreadableTries && r.cfg.Dispensable()
 	if job.err != nil {
 		r.cfg.Loop.After(retryDisk, func() { r.busy = false; r.work() })

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
@@ -75,6 +76,9 @@ type Config struct {
 	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.
 	Erase func(ledger.Erasure) error
 
+	// HasLayers, unless it is nil, reports whether the node has all of an image's layers.
+	HasLayers func([]page.Hash) bool
+
 	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
 	Rest func(took time.Duration) time.Duration
 
@@ -115,6 +119,7 @@ type Agent struct {
 	asides          *asides
 	unlabelled      []Label // the first is being written
 	swept           bool    // every folder that the daemon found is in use, or on its way out
+	loans           loans
 	vitals          *vitals
 	space           ledger.Space // as last measured
 	standing        *standing
@@ -137,6 +142,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
+	a.loans.lent = map[string]*loan{}
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
@@ -296,9 +302,9 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.attempted(from, msg)
 	case AmILost:
 		a.Send(from.Node, NotLost(msg))
-	case Checkpoint:
+	case Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
 		if local {
-			a.checkpointCame(msg)
+			a.dispatchStandby(from.Node, msg)
 		}
 	case Heartbeat:
 		a.failureDetector.heard(from.Node, msg)

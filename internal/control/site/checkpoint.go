@@ -2,6 +2,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -28,6 +31,8 @@ import (
 // rewriteAfter is how far a manifest's time may fall behind while its disk stays the same. Only a restart shows that.
 const rewriteAfter = time.Hour
 
+var errHashes = errors.New("its hashes differ from those that were recorded")
+
 // Checkpoint asks a standby's peer to keep its disk, once that has the checkpoint's root. Its keeper says so again after each refresh.
 type Checkpoint struct {
 	Desktop, ID string
@@ -37,6 +42,7 @@ type Checkpoint struct {
 type manifest struct {
 	Checkpoint ledger.Checkpoint
 	End        int64 // of the snapshot's mark
+	DiskBytes  int64 `cbor:",omitempty"` // that the standby had; zero in an older manifest
 }
 
 // checkpoints is the part of a desktop that keeps its standby's checkpoint.
@@ -49,6 +55,10 @@ type checkpoints struct {
 
 	wanted *ledger.Checkpoint
 	mark   *store.Mark // of wanted's disk, once the replica has had that
+
+	vetting     *vetting // the keeper's latest
+	borrowing   *borrowing
+	borrowAgain clock.Time
 
 	leaving time.Time // not after the pause of the open attempt, if this node is its source
 }
@@ -68,6 +78,15 @@ func (a *Agent) Checkpoint(name, id string) (ledger.Checkpoint, bool) {
 		return ledger.Checkpoint{}, false
 	}
 	return d.checkpoints.kept.Checkpoint, true
+}
+
+// Adoption returns the command that lets this node put its checkpoint of an orphaned standby back. The sighting is the latest of the desktop.
+func (a *Agent) Adoption(latest ledger.Sighting) ledger.Adopt {
+	c := ledger.Adopt{Sighting: latest}
+	if _, ok := a.Checkpoint(latest.Name, latest.ID); ok {
+		c.DiskBytes = a.desktops[latest.Name].checkpoints.kept.DiskBytes
+	}
+	return c
 }
 
 func (d *desktop) spreadCheckpoint(c ledger.Checkpoint) {
@@ -151,6 +170,28 @@ func (d *desktop) checkpointsDir() string {
 	return path.Join(d.Dir(d.name, d.replicaID), "checkpoints")
 }
 
+func (d *desktop) keptDir() string {
+	return path.Join(d.checkpointsDir(), strconv.Itoa(d.checkpoints.serial))
+}
+
+// pagesFor returns a capacity that holds a checkpoint, and is the disk's own unless that has shrunk since.
+func (d *desktop) pagesFor(m *manifest) int {
+	return page.Count(max(m.DiskBytes, d.record.Spec.DiskBytes))
+}
+
+// snapshotOpener returns a function, which blocks, that opens the checkpoint that is kept now and checks its root.
+func (d *desktop) snapshotOpener() func() (*store.Store, error) {
+	fs, dir, m := d.cfg.FS, d.keptDir(), *d.checkpoints.kept
+	pages := d.pagesFor(&m)
+	return func() (*store.Store, error) {
+		snapshot, err := store.OpenSnapshot(fs, dir, pages, m.End)
+		if err == nil && !snapshot.Tree().Extends(m.Checkpoint.Root) {
+			return nil, errors.Join(errHashes, snapshot.Close())
+		}
+		return snapshot, err
+	}
+}
+
 // loadCheckpoint finds the latest whose manifest is whole.
 func (d *desktop) loadCheckpoint() {
 	k, fs := &d.checkpoints, d.cfg.FS
@@ -204,8 +245,8 @@ func (d *desktop) saveCheckpoint() {
 			return
 		}
 	}
-	m := &manifest{*wanted, mark.End}
-	d.withCheckpoints(func(dir string) error { return writeCheckpoint(fs, dir, strconv.Itoa(serial), mark, m) }, func(err error) {
+	m := &manifest{*wanted, mark.End, d.diskBytes}
+	d.withCheckpoints(func(dir string) error { return writeCheckpoint(fs, path.Join(dir, strconv.Itoa(serial)), mark, m) }, func(err error) {
 		switch {
 		case err == nil:
 			k.kept, k.serial, k.written = m, serial, wanted.At
@@ -217,8 +258,7 @@ func (d *desktop) saveCheckpoint() {
 	})
 }
 
-func writeCheckpoint(fs vfs.FS, dir, folder string, mark store.Mark, m *manifest) error {
-	own := path.Join(dir, folder)
+func writeCheckpoint(fs vfs.FS, own string, mark store.Mark, m *manifest) error {
 	err := fs.RemoveAll(own) // what a crash has left
 	if err == nil {
 		err = fs.MkdirAll(own)
@@ -227,19 +267,69 @@ func writeCheckpoint(fs vfs.FS, dir, folder string, mark store.Mark, m *manifest
 		err = mark.Link(own)
 	}
 	if err == nil {
-		err = fs.SyncDir(own) // or the manifest could outlive a link
-	}
-	if err == nil {
-		err = m.write(fs, own)
+		err = m.commit(fs, own)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", own, err), fs.RemoveAll(own))
 	}
+	return nil
+}
+
+// commit makes the snapshot in a folder the node's checkpoint, and removes the others.
+func (m *manifest) commit(fs vfs.FS, own string) error {
+	if err := fs.SyncDir(own); err != nil { // or the manifest could outlive a segment
+		return err
+	}
+	if err := m.write(fs, own); err != nil {
+		return err
+	}
+	dir := path.Dir(own)
 	folders, _ := fs.List(dir)
 	for _, other := range folders {
-		if other != folder {
+		if other != path.Base(own) {
 			_ = fs.RemoveAll(path.Join(dir, other)) // or the next checkpoint does
 		}
 	}
 	return nil
+}
+
+// spoiltStandby reports whether the replica is damaged and unlisted, and holds only what was copied ahead.
+// It is so on every node at once when a disk has shrunk under blocks that were sent to it.
+func (d *desktop) spoiltStandby() bool {
+	rec, k := d.record, &d.checkpoints
+	return d.replica.Damaged() && d.unlisted && d.standsBy(d.replicaID) && rec.Attempt == nil && rec.Recovery == nil && d.retiring == nil && k.loaded && !k.busy
+}
+
+// emptyStandby wipes the replica (D5), and keeps the checkpoint unless that shares the damage.
+func (d *desktop) emptyStandby() {
+	r, dir, keptDir := d.replica, d.Dir(d.name, d.replicaID), d.keptDir()
+	var open func() (*store.Store, error)
+	if d.checkpoints.kept != nil {
+		open = d.snapshotOpener()
+	}
+	d.replica, d.unlisted, d.checkpoints, d.removing[dir] = nil, false, checkpoints{}, true
+	wipe := func() error {
+		if open != nil {
+			if snapshot, err := open(); err == nil {
+				_ = snapshot.Close() // it was only read
+			} else if errors.Is(err, store.ErrDamaged) || errors.Is(err, errHashes) {
+				_ = d.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
+			}
+		}
+		return cmp.Or(store.Remove(d.cfg.FS, path.Join(dir, "disk")), d.cfg.SpillFS.RemoveAll(d.spillDir(dir)))
+	}
+	var try func()
+	try = func() {
+		var err error
+		d.cfg.Loop.Go(func() { err = wipe() }, func() {
+			if err != nil {
+				d.log.Error("cannot empty a damaged standby", "error", err)
+				d.cfg.Loop.After(retryRemoval, try)
+				return
+			}
+			delete(d.removing, dir)
+			d.desktop(d.name).reconcile()
+		})
+	}
+	r.Close(try)
 }

@@ -141,6 +141,8 @@ func (d *desktop) syncReplica() {
 		if wanted && !d.removing[d.Dir(d.name, rec.Spec.ID)] {
 			d.openReplica()
 		}
+	case d.spoiltStandby():
+		d.emptyStandby()
 	case d.replica.Damaged() && wanted && !d.unlisted: // even if it is not listed, since a listing may be on its way
 		r := d.replica
 		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
@@ -279,7 +281,7 @@ func (d *desktop) syncWriter() {
 		if !ok || !d.replica.Usable() || !d.replicaFits() || d.record.HostedBy(d.cfg.Self) && !d.fitToHost() {
 			return
 		}
-		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.list}, func(err error) {
+		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.listWhole}, func(err error) {
 			if err == nil {
 				d.opened = term
 				d.reconcile()

@@ -31,6 +31,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	80: Purge{}, 81: Purged{},
 
 	90: Checkpoint{}, 91: AmILost{}, 92: NotLost{},
+
+	93: AskKept{}, 94: Kept{}, 95: Borrow{}, 96: AskPart{}, 97: Part{},
 })
 
 // Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.
@@ -44,7 +46,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
 		return wan.Control
-	case replica.Message, Checkpoint:
+	case replica.Message, Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed:
 		return wan.Relayed

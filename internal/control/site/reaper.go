@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -35,6 +36,9 @@ type reaper struct {
 	votes             int               // in flight
 	busy              int               // with this node's copies
 	chores            map[string]*chore // by the erasure's key
+
+	// twins holds, by name, the latest deletion that came while the desktop was certainly here.
+	twins map[string]ledger.Sighting
 }
 
 // A chore is this node's work on one erasure.
@@ -47,7 +51,7 @@ type chore struct {
 }
 
 func newReaper(a *Agent) *reaper {
-	s := &reaper{Agent: a, chores: map[string]*chore{}}
+	s := &reaper{Agent: a, chores: map[string]*chore{}, twins: map[string]ledger.Sighting{}}
 	s.expiring, s.erasing = loop.NewAlarm(a.cfg.Loop, s.expire), loop.NewAlarm(a.cfg.Loop, s.work)
 	return s
 }
@@ -145,15 +149,34 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 
 func (s *reaper) purge(from cluster.Node, p Purge) {
 	rec := s.ledger.Desktop(p.Name)
-	if a := rec.Attempt; a != nil && !a.Inbound() && rec.Spec.ID == p.ID && p.Epoch > a.Epoch {
-		// It can only have been deleted elsewhere if it moved. The verdict may never come, and it must not resume here then.
-		proposeOnce(s.Agent, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
+	if rec.Presence == ledger.Resident && rec.Spec.ID == p.ID && p.Epoch > rec.Epoch {
+		s.purgeResident(rec, p)
+	} else if s.twins[p.Name] == p.Sighting {
+		return // the standby is the real desktop's
 	} else if !s.ledger.Heeded(p.Sighting) {
 		proposeOnce(s.Agent, ledger.Purge(p), nil)
 	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); p.Deleted && !e.Ended && len(s.ledger.KeepingAside(p.Name, p.ID)) > 0 {
 		proposeOnce(s.Agent, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
 	} else if len(e.Nodes) == 0 {
 		s.Send(from, Purged(p))
+	}
+}
+
+// purgeResident takes news that another site has deleted a desktop which this one owns. Either that was a stale twin,
+// or an open attempt has moved it. In that case the verdict may never come, and it must not resume here (S4).
+func (s *reaper) purgeResident(rec *ledger.Desktop, p Purge) {
+	a := rec.Attempt
+	var own *Departure
+	if d := s.desktops[p.Name]; d != nil && rec.HostedBy(s.cfg.Self) {
+		own = d.departure
+	}
+	switch {
+	case !s.Current():
+	case a == nil || a.Inbound() || own != nil && own.source != nil && !own.source.Released():
+		s.twins[p.Name] = p.Sighting
+	case s.twins[p.Name] == p.Sighting || !a.Precedes(p.Sighting) || !s.InDoubt(p.Name, handoff.SettleAfter):
+	case rec.Host == s.cfg.Self || !s.ledger.Live(rec.Host) || rec.Revoked: // otherwise it is for the host to say, whose turn will come
+		proposeOnce(s.Agent, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
 	}
 }
 

@@ -3,9 +3,7 @@ package site
 import (
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -32,6 +30,7 @@ type rollback struct {
 	term     store.Term
 	from     ledger.Checkpoint
 	snapshot *store.Store
+	root     page.Hash // of its blocks, in a disk of the present size
 	giveUp   clock.Time
 	done     func(ledger.Recover, error)
 }
@@ -39,22 +38,30 @@ type rollback struct {
 // RollBack makes the replicas of a standby that this node has adopted hold the checkpoint with the given root.
 // It calls done with the command that says so (R3). The checkpoint stays, so it can be done again after any failure.
 func (a *Agent) RollBack(name, id string, root page.Hash, done func(ledger.Recover, error)) {
+	a.rollBackBy(a.now().Add(rollbackPatience), name, id, root, done)
+}
+
+func (a *Agent) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, done func(ledger.Recover, error)) {
 	d := a.desktops[name]
-	if d != nil && (d.checkpoints.busy || !d.checkpoints.loaded) {
+	opening := a.ledger.Desktop(name).KeptBy(a.cfg.Self) && (d == nil || !d.checkpoints.loaded || d.replica == nil || !d.replicaFits())
+	if opening && a.now() < giveUp { // as it is for another size
+		a.cfg.Loop.After(rollbackPoll, func() { a.rollBackBy(giveUp, name, id, root, done) })
+		return
+	}
+	if opening || d != nil && (d.checkpoints.busy || !d.checkpoints.loaded) {
 		done(ledger.Recover{}, fmt.Errorf("the checkpoint of desktop %s is in use: %w", name, ledger.ErrStale))
 		return
 	}
 	c, ok := a.Checkpoint(name, id)
-	if !ok || c.Root != root {
+	if !ok || c.Root != root || d.checkpoints.kept.DiskBytes > d.diskBytes {
 		done(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s", a.cfg.Self.Node, ErrNoCheckpoint, name))
 		return
 	}
-	r := &rollback{desktop: d, term: d.record.Term, from: c, done: done}
-	dir, pages, end := path.Join(d.checkpointsDir(), strconv.Itoa(d.checkpoints.serial)), page.Count(d.record.Spec.DiskBytes), d.checkpoints.kept.End
+	r, open := &rollback{desktop: d, term: d.record.Term, from: c, done: done}, d.snapshotOpener()
 	d.checkpoints.busy = true
 	r.read(func() (err error) {
-		if r.snapshot, err = store.OpenSnapshot(a.cfg.FS, dir, pages, end); err == nil && r.snapshot.Tree().Root() != root {
-			err = errors.New("its hashes differ from those that were recorded")
+		if r.snapshot, err = open(); err == nil {
+			r.root = r.snapshot.Tree().Root()
 		}
 		return err
 	}, r.step)
@@ -81,7 +88,7 @@ func (r *rollback) step() {
 	switch ready := r.writer() != nil && r.writer().Drained() && r.replica.Idle(); {
 	case !r.current():
 		r.end(ledger.Recover{}, fmt.Errorf("the recovery of desktop %s was %w", r.name, ledger.ErrStale))
-	case ready && !r.replica.Holds(r.from.Root):
+	case ready && !r.replica.Holds(r.root):
 		r.write()
 	case ready && !r.writer().Copying() && len(r.level()) >= 2:
 		recovery := ledger.Recovery{Checkpoint: r.from, Floor: r.replica.Stamp().Position}

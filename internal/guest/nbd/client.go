@@ -78,6 +78,9 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// Fail ends the client as a Permanent error does, for a caller who knows that the server will refuse it from now on.
+func (c *Client) Fail(err error) { c.end(err) }
+
 // Done is closed when the client has been closed, or has met a Permanent error.
 func (c *Client) Done() <-chan struct{} { return c.life.Done() }
 

@@ -3,9 +3,12 @@ package depot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -41,10 +44,7 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 			ripe = append(ripe, layer)
 		}
 	}
-	for _, site := range c.depot.roster.Sites() {
-		if site == c.depot.self.Site() || lost[site] {
-			continue
-		}
+	for _, site := range c.otherSites(lost) {
 		if lacked := c.depot.lackedAt(ctx, site, ripe); len(lacked) > 0 && ctx.Err() == nil {
 			c.Log.Info("keeping unused layers for a site that lacks them or does not answer", "site", site, "layers", len(lacked))
 			ripe = slices.DeleteFunc(ripe, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
@@ -65,14 +65,37 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 }
 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
-func (c *Maintainer) Erase(layer page.Hash) error {
+// It fails while another site needs it and lacks it, as for an image that was imported from the same file, or does not say.
+func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 	since, needed := time.Now(), false
-	if !c.Read(func(state *ledger.State) { all, _ := c.needed(state); needed = all[layer] }) {
+	var others []cluster.Site
+	if !c.Read(func(state *ledger.State) {
+		all, _ := c.needed(state)
+		needed, others = all[layer], c.otherSites(state.LostSites)
+	}) {
 		return errors.New("the node is out of touch with its site")
 	} else if needed {
 		return nil
 	}
+	if c.depot.Has(layer) {
+		var asking errgroup.Group
+		for _, site := range others {
+			asking.Go(func() error {
+				if len(c.depot.lackedAt(ctx, site, []page.Hash{layer})) > 0 {
+					return fmt.Errorf("site %s still needs a copy of its private layer, or does not answer", site)
+				}
+				return nil
+			})
+		}
+		if err := asking.Wait(); err != nil {
+			return err
+		}
+	}
 	return c.depot.Erase(layer, since)
+}
+
+func (c *Maintainer) otherSites(lost map[cluster.Site]bool) []cluster.Site {
+	return slices.DeleteFunc(slices.Clone(c.depot.roster.Sites()), func(site cluster.Site) bool { return site == c.depot.self.Site() || lost[site] })
 }
 
 // unneeded returns those of the layers that the site is known not to need, and the sites that were declared lost.

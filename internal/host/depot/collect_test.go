@@ -49,7 +49,7 @@ func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
 func TestALayerIsErasedAtOnceUnlessItIsNeededOrHeld(t *testing.T) {
 	shelves, layers, content := newSite(t)
 	erase := func(read func(func(*ledger.State)) bool) error {
-		return (&Maintainer{Care{Read: read}, shelves[0].Depot}).Erase(layers[0])
+		return (&Maintainer{Care: Care{Read: read}, depot: shelves[0].Depot}).Erase(t.Context(), layers[0])
 	}
 	open, err := shelves[0].Open(layers)
 	require.NoError(t, err)

@@ -117,14 +117,16 @@ func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Si
 	return d.Ensure(ctx, layer, d.sources(likely), d.dialer(urgentService))
 }
 
-// ensureIdly gets a layer in the uplinks' idle time, or fails with errYielded. One goroutine at a time may call it.
+// ensureIdly gets a layer in the uplinks' idle time, or fails with errYielded.
 func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d.mu.Lock()
-	if d.idle[layer] = cancel; d.urgent[layer] > 0 {
-		cancel(errYielded)
+	if d.urgent[layer] > 0 || d.idle[layer] != nil {
+		d.mu.Unlock()
+		return errYielded
 	}
+	d.idle[layer] = cancel
 	d.mu.Unlock()
 	err := d.Ensure(ctx, layer, sources, d.dialer(idleService))
 	d.mu.Lock()

@@ -33,11 +33,16 @@ type Care struct {
 type Maintainer struct {
 	Care
 	depot *Depot
+
+	mu           sync.Mutex
+	held         map[page.Hash]bool
+	unobtainable map[page.Hash]time.Time // when it was last tried for
 }
 
 // NewMaintainer tells other nodes which layers this one lacks. It does nothing else until it is run.
 func NewMaintainer(d *Depot, care Care) *Maintainer {
-	c := &Maintainer{care, d}
+	c := &Maintainer{Care: care, depot: d, unobtainable: map[page.Hash]time.Time{}}
+	c.takeStock()
 	d.transport.Handle(lackService, c.tellLacks)
 	return c
 }
@@ -46,6 +51,7 @@ func NewMaintainer(d *Depot, care Care) *Maintainer {
 func (c *Maintainer) Run(ctx context.Context) error {
 	ctx = image.Unhurried(ctx)
 	var jobs sync.WaitGroup
+	jobs.Go(func() { c.spread(ctx) })
 	jobs.Go(func() { c.rollOut(ctx) })
 	jobs.Go(func() { c.collect(ctx) })
 	jobs.Go(func() {

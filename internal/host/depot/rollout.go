@@ -3,17 +3,20 @@ package depot
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
+
+// Every node keeps the layers of its site's images, and of each disk that it has a replica of. It copies them from its neighbours.
+// Only the porter asks other sites, and only for an image's layer that no neighbour has.
 
 const (
 	lookEvery = time.Second
@@ -22,43 +25,107 @@ const (
 	retryAfter = 30 * time.Second
 )
 
-// rollOut keeps the node holding good copies of the layers of the site's pushed images.
-// Only the porter asks other sites for them. The rest wait until a node on the LAN has them.
-func (c *Maintainer) rollOut(ctx context.Context) {
+// Holds reports whether the node had good copies of all the layers when it last looked. It does not touch the disk.
+func (c *Maintainer) Holds(layers []page.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(layers, func(layer page.Hash) bool { return !c.held[layer] })
+}
+
+// Unobtainable returns the layers of the site's images that it lacks, and that this node, as its porter, has failed to get.
+func (c *Maintainer) Unobtainable() []page.Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.unobtainable))
+}
+
+// takeStock notes which layers the node has.
+func (c *Maintainer) takeStock() {
+	layers, _ := c.depot.Sound() // a folder that cannot be read holds none
+	held := map[page.Hash]bool{}
+	for _, layer := range layers {
+		held[layer] = true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = held
+}
+
+// spread copies to this node what it should hold and a neighbour has.
+func (c *Maintainer) spread(ctx context.Context) {
 	for wait := lookEvery; clock.Sleep(ctx, wait) == nil; {
 		wait = lookEvery
-		var layers []page.Hash
-		var porter cluster.Node
-		c.Read(func(state *ledger.State) { layers, porter = state.Rollout() })
-		for _, layer := range layers {
-			if c.depot.Verify(ctx, layer) == nil {
+		var wanted, pushed []page.Hash
+		c.Read(func(state *ledger.State) {
+			wanted, _ = state.Rollout()
+			wanted = append(wanted, state.LayersUnder(c.depot.self)...)
+			for _, listed := range state.Images {
+				if listed.Pushed {
+					pushed = append(pushed, listed.Layers...)
+				}
+			}
+		})
+		c.unsound(ctx, pushed) // a file that was here before the push may be bad, and the porter would take it for a copy
+		c.takeStock()
+		absent := slices.DeleteFunc(wanted, func(layer page.Hash) bool { return c.Holds([]page.Hash{layer}) })
+		far := c.depot.lackedAt(ctx, c.depot.self.Site(), absent)
+		for _, layer := range absent {
+			if slices.Contains(far, layer) {
 				continue
 			}
-			var err error
-			switch {
-			case porter == c.depot.self:
-				err = c.carry(ctx, layer)
-			case c.siteLacks(ctx, layer):
-				continue
+			switch err := c.copyNear(ctx, layer); {
+			case err == nil || errors.Is(err, errYielded) || ctx.Err() != nil:
+			case errors.As(err, new(*image.MissingError)):
+				wait = max(wait, restock) // a neighbour has not heard that it is needed, or is mending its copy
 			default:
-				err = c.depot.ensureIdly(ctx, layer, c.depot.nodesOf(c.depot.self.Site()))
-			}
-			switch {
-			case err == nil:
-				c.Log.Info("a pushed layer has arrived", "layer", layer.String())
-			case errors.Is(err, errYielded) || ctx.Err() != nil:
-			case porter != c.depot.self && errors.As(err, new(*image.MissingError)):
-				wait = max(wait, restock) // a neighbour has not heard of the push, or is mending its copy
-			default:
-				c.Log.Warn("cannot get a pushed layer yet", "error", err)
-				wait = retryAfter
+				c.Log.Warn("cannot copy a layer from this site's other nodes yet", "error", err)
+				wait = max(wait, restock)
 			}
 		}
 	}
 }
 
-func (c *Maintainer) siteLacks(ctx context.Context, layer page.Hash) bool {
-	return len(c.depot.lackedAt(ctx, c.depot.self.Site(), []page.Hash{layer})) > 0
+// copyNear fetches nothing that the site has stopped needing, which could bring back a layer that has been erased.
+func (c *Maintainer) copyNear(ctx context.Context, layer page.Hash) error {
+	defer c.depot.Hold(layer)()
+	needed := false
+	if c.Read(func(state *ledger.State) { needed = state.Needed()[layer] }); !needed {
+		return nil
+	}
+	defer c.takeStock()
+	return c.depot.ensureIdly(ctx, layer, c.depot.nodesOf(c.depot.self.Site()))
+}
+
+func (c *Maintainer) unsound(ctx context.Context, layers []page.Hash) []page.Hash {
+	return slices.DeleteFunc(layers, func(layer page.Hash) bool { return c.depot.Verify(ctx, layer) == nil })
+}
+
+// rollOut brings into the site the layers of its images that it lacks, while this node is the porter.
+func (c *Maintainer) rollOut(ctx context.Context) {
+	for clock.Sleep(ctx, lookEvery) == nil {
+		var layers []page.Hash
+		c.Read(func(state *ledger.State) {
+			if all, porter := state.Rollout(); porter == c.depot.self {
+				layers = all
+			}
+		})
+		layers = c.depot.lackedAt(ctx, c.depot.self.Site(), c.unsound(ctx, layers))
+		c.mu.Lock()
+		maps.DeleteFunc(c.unobtainable, func(layer page.Hash, _ time.Time) bool { return !slices.Contains(layers, layer) })
+		layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return time.Since(c.unobtainable[layer]) < retryAfter })
+		c.mu.Unlock()
+		for _, layer := range layers {
+			switch err := c.carry(ctx, layer); {
+			case err == nil:
+				c.Log.Info("a layer has arrived from another site", "layer", layer.String())
+			case !errors.Is(err, errYielded) && ctx.Err() == nil:
+				c.Log.Warn("cannot get an image's layer yet", "error", err)
+				c.mu.Lock()
+				c.unobtainable[layer] = time.Now()
+				c.mu.Unlock()
+			}
+		}
+	}
 }
 
 // carry brings a layer into the site. It asks the other sites at random, so that those which have it by now share
@@ -70,7 +137,7 @@ func (c *Maintainer) carry(ctx context.Context, layer page.Hash) error {
 	defer cancel(nil)
 	watching.Go(func() {
 		for clock.Sleep(ctx, lookEvery) == nil {
-			if !c.siteLacks(ctx, layer) {
+			if len(c.depot.lackedAt(ctx, c.depot.self.Site(), []page.Hash{layer})) == 0 {
 				cancel(errYielded)
 			}
 		}

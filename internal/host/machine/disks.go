@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 
 // ErrDiskInUse refuses an outside client the disk of a guest that uses it.
 var ErrDiskInUse = errors.New("is running and uses its disk, which a second writer would corrupt; stop it first")
+
+// errStarted ends an outside client's access for good, since what it has cached may be out of date.
+var errStarted = fmt.Errorf("%w: it has been started or stopped since its disk was opened", ledger.ErrOvertaken)
 
 // Disks serves desktops' disks over NBD, to their guests and to outside clients.
 type Disks struct {
@@ -69,21 +73,49 @@ func (d *Disks) openForGuest(ctx context.Context, id string) (string, *disk.Disk
 }
 
 // Attach serves the disk of a desktop that this node hosts to an outside client, until the desktop's epoch ends.
-// Starting a desktop ends its epoch, so the client never shares the disk with a guest.
-func (d *Disks) Attach(ctx context.Context, name string, conn net.Conn) error {
+// Starting a desktop ends its epoch, so the client never shares the disk with a guest. Nor does it follow one: seen is the
+// desktop as it was when the client first opened the disk, or nil.
+func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn net.Conn) error {
 	var epoch cluster.Epoch
 	var record *ledger.Desktop
 	d.site.Do(func() { epoch, record = d.site.Agent.Hosting(name).Epoch, d.site.Agent.State().Desktop(name) })
 	if epoch == 0 {
 		return fmt.Errorf("desktop %s is %w", name, ledger.ErrNotHere)
 	}
-	if !record.Stopped && d.pool.usesDisk(name, record.Spec) {
-		return fmt.Errorf("desktop %s %w", name, ErrDiskInUse)
+	if err := d.errIfUsed(record, seen); err != nil {
+		return err
 	}
-	return d.serve(ctx, conn, func(ctx context.Context, _ string) (string, *disk.Disk, error) {
+	var watching sync.WaitGroup
+	ctx, end := context.WithCancel(ctx)
+	var refusal error
+	watching.Go(func() { // so that a client which is idle hears of it too
+		defer end()
+		if used, err := d.site.Until(ctx, name, func(r *ledger.Desktop) bool { return r.Epoch != epoch && d.errIfUsed(r, seen) != nil }); err == nil {
+			refusal = d.errIfUsed(used, seen)
+		}
+	})
+	err := d.serve(ctx, conn, func(ctx context.Context, _ string) (string, *disk.Disk, error) {
 		device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: func() cluster.Epoch { return epoch }})
 		return "/" + name, device, err
 	})
+	end()
+	watching.Wait()
+	return cmp.Or(refusal, err)
+}
+
+// errIfUsed refuses the disk of a resident whose guest uses it, or may have since it was seen.
+func (d *Disks) errIfUsed(r *ledger.Desktop, seen *ledger.Seen) error {
+	if r.Presence != ledger.Resident {
+		return nil
+	}
+	uses := d.pool.usesDisk(r.Name, r.Spec)
+	switch powered, refitted := r.Handled(seen); {
+	case uses && !r.Stopped:
+		return fmt.Errorf("desktop %s %w", r.Name, ErrDiskInUse)
+	case powered && (uses || refitted):
+		return fmt.Errorf("desktop %s %w", r.Name, errStarted)
+	}
+	return nil
 }
 
 // serve answers one connection. It first ends the same user's last, so that an old write cannot land on a newer one.

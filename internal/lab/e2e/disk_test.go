@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
@@ -67,4 +68,27 @@ func TestADiskIsNeverSharedWithItsGuest(t *testing.T) {
 	require.NoError(t, m.device.ReadAt(w.soon(), block, 0))
 	w.must("desktop", "start", "alice")
 	require.ErrorContains(t, m.device.WriteAt(w.soon(), block, 0), "alice is running and uses its disk")
+}
+
+func TestADiskThatWasOpenBeforeItsGuestRanIsNeverWrittenAfter(t *testing.T) {
+	w := onLoopback(t)
+	w.must("desktop", "create", "alice", "--image", "base", "--site", "north", "--memory", "1MiB")
+	w.must("desktop", "stop", "alice")
+	alice := w.desktop("alice")
+	seen, idle := alice.revision(), alice.open(nil)
+	w.must("desktop", "start", "alice")
+	select {
+	case <-idle.device.Done():
+	case <-w.soon().Done():
+		require.Fail(t, "the start has not ended a client that is idle")
+	}
+	w.must("desktop", "stop", "alice")
+	require.Error(t, idle.device.WriteAt(w.soon(), make([]byte, page.Size), 0))
+
+	stream, err := w.api.OpenDisk(w.soon()) // as a client that was cut off meanwhile
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&apiv1.OpenDiskRequest{Name: "alice", Seen: seen}))
+	_, err = stream.Receive()
+	require.ErrorContains(t, err, "started or stopped since its disk was opened")
+	require.NoError(t, alice.open(nil).device.ReadAt(w.soon(), make([]byte, page.Size), 0))
 }

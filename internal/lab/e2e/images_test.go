@@ -275,3 +275,37 @@ func TestLayersAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		w.heldAt(layer)
 	})
 }
+
+func TestASiteKeepsItsImagesOnEveryNodeOrSaysThatItCannot(t *testing.T) {
+	sites := threeSites()
+	sites[0].Nodes = 4
+	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true})
+	layer := w.imports(north, "gold", noise(mib))
+	lose := func(nodes ...cluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, os.Remove(w.layerFile(node, layer)))
+		}
+	}
+	stayers := []cluster.Node{"north/1", "north/2", "north/3"}
+	wake := w.hit(w.KillDaemon, stayers...)
+	lose(stayers...)
+	wake()
+	w.whole()
+	w.retire("north/4")
+	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), stayers) })
+
+	wake = w.hit(w.KillDaemon, stayers...)
+	lose(stayers...)
+	wake()
+	w.alarm(north, "images have no whole copy.*gold")
+	require.Contains(t, w.fails(failed, "image", "verify", "gold"), "has all the layers of gold at north")
+}
+
+func TestEveryNodeOfAStandbyGetsItsLayers(t *testing.T) {
+	w := onLoopback(t)
+	layer := w.imports(north, "own", noise(mib))
+	w.must("desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	w.must("desktop", "stop", "alice")
+	w.must("prepare", "alice", "south")
+	w.heldAt(layer, north, south)
+}

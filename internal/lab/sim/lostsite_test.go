@@ -71,7 +71,7 @@ func (d *disaster) recoverAt(site cluster.Site) {
 	agent := n.daemon.agent
 	n.daemon.post(func() {
 		c, _ := agent.Checkpoint(d.d.name, d.d.id)
-		agent.Propose(ledger.Adopt{Sighting: d.last}, func(err error) {
+		agent.Propose(agent.Adoption(d.last), func(err error) {
 			if err == nil {
 				agent.RollBack(d.d.name, d.d.id, c.Root, func(r ledger.Recover, err error) {
 					if r.Recovery.Standbys = []cluster.Site{"a", "c", "d"}; err == nil {

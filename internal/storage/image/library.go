@@ -125,6 +125,14 @@ func (l *Library) Bytes(name page.Hash) int64 {
 // List returns, in order, the layers for which there is a file.
 func (l *Library) List() ([]page.Hash, error) { return list(l.dirs, layerSuffix) }
 
+// Sound is List without the layers that the last check found corrupt.
+func (l *Library) Sound() ([]page.Hash, error) {
+	names, err := l.List()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(names, func(name page.Hash) bool { return l.handles[name] != nil && l.handles[name].rotten.Load() }), err
+}
+
 func list(dirs []string, suffixes ...string) ([]page.Hash, error) {
 	var names []page.Hash
 	for _, dir := range dirs {

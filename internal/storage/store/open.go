@@ -116,7 +116,7 @@ func (s *Store) check(h head, newest segmentID) error {
 	}
 	for _, e := range h.entries {
 		if err := s.checkRange(e.number, 1); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrLarger, err)
 		}
 	}
 	return nil

@@ -13,6 +13,9 @@ import (
 // A snapshot is a folder of hard links to a store's segments, with the offset at which the newest then ended. Nothing before
 // that offset is ever written again, so it copies no data, and takes space only for the segments that Tidy has since replaced.
 
+// ErrLarger means that a store or a snapshot has pages beyond the end that it was opened with.
+var ErrLarger = errors.New("it was written for a larger disk")
+
 // ErrTidied means that a Mark can no longer be kept, since Tidy has replaced one of its segments.
 var ErrTidied = errors.New("the store has been compacted since it was marked")
 

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// The ledger says which layers a site needs, and only the nodes know who has them.
+
+// holdings asks nodes for their layers. One that does not answer in time has no entry.
+func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster.Node][]string {
+	held := map[cluster.Node][]string{}
+	for i, r := range gather(ctx, nodes, layersWithin, s.layersOf) {
+		for _, h := range r.value.GetHoldings() {
+			held[nodes[i]] = h.GetLayers()
+		}
+	}
+	return held
+}
+
+func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
+	return atNode(ctx, s, node, peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
+}
+
+// awaitLayers keeps a node's removal from being done until two nodes that stay have each layer that the site needs, if the node may have it.
+func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv1.Drain) error {
+	var staying, asked []cluster.Node
+	var needed map[page.Hash]bool
+	var images map[string]ledger.Image
+	if err := s.read(func(state *ledger.State) {
+		needed, images = state.Needed(), maps.Clone(state.Images)
+		asked = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(state.Site)), func(n cluster.Node) bool { return state.Nodes[n].Health > ledger.Sick })
+		staying = slices.DeleteFunc(slices.Clone(asked), state.Removing)
+	}); err != nil {
+		return err
+	}
+	held := s.holdings(ctx, asked)
+	own, answered := held[node]
+	scarce := slices.DeleteFunc(slices.Collect(maps.Keys(needed)), func(layer page.Hash) bool {
+		name := layer.String()
+		copies := slices.DeleteFunc(slices.Clone(staying), func(n cluster.Node) bool { return !slices.Contains(held[n], name) })
+		return len(copies) >= 2 || answered && !slices.Contains(own, name)
+	})
+	if len(scarce) == 0 {
+		return nil
+	}
+	obstacle := fmt.Sprintf("%d of the site's layers are on fewer than two of the nodes that stay", len(scarce))
+	if names := imagesWith(images, texts(scarce)); len(names) > 0 {
+		obstacle += ", among them those of " + enumerate(names)
+	}
+	drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
+	return nil
+}
+
+// imagesWith returns the names of the images that have any of the layers, sorted.
+func imagesWith(images map[string]ledger.Image, layers []string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(images)), func(name string) bool {
+		return !slices.ContainsFunc(texts(images[name].Layers), func(layer string) bool { return slices.Contains(layers, layer) })
+	})
+}
+
+// imageAlarm names the site's images that no desktop could boot from. Only a node that lacks one itself asks the porter.
+func (s *server) imageAlarm(ctx context.Context) []string {
+	var porter cluster.Node
+	var images map[string]ledger.Image
+	if err := s.read(func(state *ledger.State) {
+		if layers, node := state.Rollout(); !s.Maintainer.Holds(layers) {
+			porter, images = node, maps.Clone(state.Images)
+		}
+	}); err != nil || porter == "" {
+		return nil
+	}
+	answer := gather(ctx, []cluster.Node{porter}, neighboursWithin, s.layersOf)[0].value
+	if names := imagesWith(images, answer.GetUnobtainable()); len(names) > 0 {
+		return []string{"images have no whole copy at this site, and no node that answers has supplied one " +
+			"(import the same disk again, or run 'driftdesk image rm'): " + enumerate(names)}
+	}
+	return nil
+}

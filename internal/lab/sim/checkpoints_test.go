@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// withSpares is withStandbys, with the given number of nodes at site a.
+func withSpares(nodes int) config {
+	cfg := withStandbys
+	cfg.sites = []int{nodes, 3, 3, 3}
+	return cfg
+}
+
+// checkpointed returns the nodes of a site that have a checkpoint of the desktop.
+func (s stage) checkpointed(site cluster.Site) []*node {
+	return slices.DeleteFunc(s.site(site), func(n *node) bool {
+		if !n.serving() {
+			return true
+		}
+		_, kept := n.daemon.agent.Checkpoint(s.d.name, s.d.id)
+		return !kept
+	})
+}
+
+// whole waits until three nodes of site a are listed for the standby, and have a checkpoint.
+func (d *disaster) whole() {
+	d.until("the standby has three whole copies", restWithin, func() bool {
+		kept := d.checkpointed("a")
+		return len(kept) == ledger.Replication && !slices.ContainsFunc(kept, func(n *node) bool {
+			rec := d.record(n.name)
+			return rec.Joining != "" || !slices.Contains(rec.Replicas, n.daemon.self)
+		})
+	})
+}
+
+// recovers recovers the desktop at site a, which checks its disk.
+func (d *disaster) recovers() {
+	d.recoverAt("a")
+	require.EqualValues(d, "a", d.recovered())
+	d.end()
+}
+
+func TestACheckpointOutlivesEveryNodeThatHeldIt(t *testing.T) {
+	for name, leave := range map[string]func(*node) *fault{
+		"away for long": (*node).crash,
+		"a new disk":    func(n *node) *fault { return n.crashOnto(newNode(n.w, n.name).fs) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withSpares(4), *plays, func(s stage) {
+				d := newDisaster(s)
+				d.writeOff("b/1", "b/2", "b/3")
+				d.faults = nil
+				if s.chance(0.5) {
+					d.declare()
+				}
+				for _, n := range s.checkpointed("a") {
+					away := leave(n)
+					s.run(pick(s.world, time.Second, s.failoverAfter+soon))
+					away.heal()
+					s.until("the node is back", restWithin, n.serving)
+					d.whole()
+				}
+				d.declare()
+				d.recovers()
+			})
+		})
+	}
+}
+
+func TestRemovingEveryNodeOfAStandbyKeepsItsCheckpoint(t *testing.T) {
+	playOn(t, withSpares(6), *plays, func(s stage) {
+		d := newDisaster(s)
+		d.writeOff("b/1", "b/2", "b/3")
+		d.faults = nil
+		holders := s.checkpointed("a")
+		for _, n := range holders {
+			s.command("a", ledger.StartDrain{Node: n.name, Removing: true})
+			s.run(s.between(0, time.Second))
+		}
+		s.until("the nodes are empty", restWithin, func() bool {
+			return !slices.ContainsFunc(holders, func(n *node) bool { return n.holds(s.d) })
+		})
+		d.whole()
+		d.declare()
+		d.recovers()
+	})
+}
+
+// resize tells site a that the desktop's disk has another size, as the start of a transfer does.
+func (d *disaster) resize(bytes int64) {
+	spec := d.d.spec()
+	spec.DiskBytes = bytes
+	d.command("a", ledger.Keep{Sighting: d.last, Spec: spec})
+	d.run(soon)
+}
+
+func TestACheckpointOutlivesTheGrowthOfItsDisk(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		d := newDisaster(s)
+		d.resize(s.d.spec().DiskBytes * pick[int64](s.world, 2, 16, 4096))
+		d.strike()
+		d.recovers()
+	})
+}
+
+func TestAStandbyWhoseDiskShrinksKeepsItsNodesUpAndItsCheckpoint(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		d := newDisaster(s)
+		size := s.d.spec().DiskBytes
+		d.resize(2 * size)
+		keeper, beyond := s.node(s.record("a/1").Host.Node).daemon, []store.Block{{Number: page.Number(page.Count(size)), Hash: page.Zero}}
+		keeper.post(func() { keeper.agent.Feed(s.d.name, s.record("a/1").Term, beyond, s.must) })
+		s.run(time.Second)
+		d.resize(size / 2) // which is less than the checkpoint needs, too
+		for _, n := range s.site("a") {
+			require.NoError(s, n.daemon.agent.DiskError())
+		}
+		d.strike()
+		d.recovers()
+	})
+}
+
+func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
+	for name, at := range map[string]any{"before the pause": handoff.Prepared{}, "in the pause": handoff.Ready{}, "after the release": handoff.Release{}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				twin, purge := s.node("c/1").daemon, site.Purge{Sighting: s.d.record.Sighting()}
+				purge.Site, purge.Epoch = "c", purge.Epoch+1<<20
+				repeat := func() {
+					for range 40 {
+						twin.post(func() {
+							for _, n := range s.site("a") {
+								twin.agent.Send(n.name, purge)
+							}
+						})
+						s.run(100 * time.Millisecond)
+					}
+				}
+				if s.chance(0.5) || at == (handoff.Release{}) {
+					repeat()
+				}
+				s.stormy = true
+				s.atStep(at, "b")
+				cut := s.cut("b", "", bothWays)
+				repeat()
+				cut.heal()
+				s.rest()
+				s.keepsWriting(time.Second)
+				s.neverRebooted()
+			})
+		})
+	}
+}
