@@ -38,6 +38,7 @@ func (n *node) noteAbsences(ctx context.Context) error {
 		}
 		n.site.Do(func() {
 			booster.Awake()
+			n.site.Agent.Awake()
 			now := clock.Now()
 			if awake != 0 {
 				absent = max(absent, now.Sub(awake))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -75,6 +76,7 @@ type node struct {
 	machines   *machine.Pool
 	site       *site.Handle
 	mover      *send.Mover
+	serving    atomic.Pointer[site.Handle] // site, once it has started
 }
 
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
@@ -99,8 +101,9 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err
 	}
 	n.reserve = reserve.New(filepath.Join(cfg.DataDir, "reserve"))
 
-	running, fail := context.WithCancelCause(ctx)
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
+	defer context.AfterFunc(ctx, func() { n.finishCutovers(running); fail(nil) })()
 	n.fail = fail
 	if err := n.run(running); ctx.Err() == nil {
 		return errors.Join(err, ignoreCancel(context.Cause(running)))
@@ -180,6 +183,7 @@ func (n *node) run(ctx context.Context) error {
 	defer n.shelf.Close()
 	disks := machine.NewDisks(n.machines, n.site, n.depot)
 	n.site.Do(n.site.Agent.Start)
+	n.serving.Store(n.site)
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.mail.transport.Run(ctx) })

@@ -60,7 +60,7 @@ type Destination struct {
 	frozeAt  clock.Time       // estimated
 	repeat   repeater
 
-	// How long sealing took here, and at the quickest peer. OPEN needs one sync at each.
+	// How long sealing took here, and at the slowest peer that READY waited for. After one fault, OPEN needs a sync at each.
 	ownSync, peerSync time.Duration
 	synced            bool // here
 }
@@ -103,7 +103,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 			d.port.Send(d.source, Prepared{d.id, d.replicas})
 		}
 	case Sealed:
-		if d.phase == sealing && len(d.unsealed) == len(d.replicas)-1 {
+		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Ailing(from)) {
 			d.peerSync = now.Sub(d.repeat.first)
 		}
 		d.unsealed = slices.DeleteFunc(d.unsealed, func(m cluster.Member) bool { return m == from })
@@ -166,7 +166,7 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 	return d.repeat.next
 }
 
-// sealed reports whether this host and a peer have synced the disk, and any other peer has too, is ailing, or has had its time.
+// sealed reports whether this host and a peer have synced the disk, and any other peer has too or is ailing.
 func (d *Destination) sealed(now clock.Time) bool {
 	if !d.port.Holds(d.root) {
 		return false
@@ -174,6 +174,6 @@ func (d *Destination) sealed(now clock.Time) bool {
 	if !d.synced {
 		d.synced, d.ownSync = true, now.Sub(d.repeat.first)
 	}
-	awaited := func(m cluster.Member) bool { return now.Sub(d.repeat.first) < sealPatience && !d.port.Ailing(m) }
+	awaited := func(m cluster.Member) bool { return !d.port.Ailing(m) }
 	return len(d.unsealed) < len(d.replicas)-1 && !slices.ContainsFunc(d.unsealed, awaited)
 }

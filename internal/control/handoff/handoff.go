@@ -27,9 +27,6 @@ const (
 	// OpenDeadline is how long a peer waits for OPEN after RELEASE (M7).
 	OpenDeadline = 50 * time.Millisecond
 
-	// sealPatience is how long READY waits for a second peer (M4): two syncs of 50 ms. Without it, OPEN can bear no further fault.
-	sealPatience = 110 * time.Millisecond
-
 	// releaseTime allows for a relayed RELEASE's journey, and for resuming.
 	releaseTime = 90 * time.Millisecond
 

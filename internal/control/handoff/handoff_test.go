@@ -170,7 +170,7 @@ func TestReadyWaitsForTheHostsDiskAndASecondOfLease(t *testing.T) {
 	p.did(t, "Ready to a/1")
 }
 
-func TestReadyCountsTheHostsSyncAndTheQuickestPeers(t *testing.T) {
+func TestReadyCountsTheHostsSyncAndTheSlowestPeers(t *testing.T) {
 	p := &port{lease: ms(3000), lagging: true}
 	d := NewDestination(p, id, source.Node, replicas)
 	require.True(t, d.Verified(ms(1000), root))
@@ -181,7 +181,7 @@ func TestReadyCountsTheHostsSyncAndTheQuickestPeers(t *testing.T) {
 	d.Tick(ms(1070))
 	d.Receive(ms(1150), peer2, Sealed{id})
 	d.Tick(ms(1150))
-	require.Equal(t, 90*time.Millisecond, p.syncs)
+	require.Equal(t, 220*time.Millisecond, p.syncs)
 }
 
 func TestAWaitInDoubtCountsOnceInTheFreeze(t *testing.T) {
@@ -216,16 +216,17 @@ func TestDestinationRunsOnceOnBothPeersOpen(t *testing.T) {
 	p.did(t, "run", "vote true")
 }
 
-func TestReadyWaitsForASecondPeerOnlyAWhileAndNotForAnAilingOne(t *testing.T) {
-	for ailing, readyAt := range map[cluster.Member]int{{}: 110, peer1: 110, peer2: 0} {
+func TestReadyWaitsForASecondPeerUnlessItIsAiling(t *testing.T) {
+	for ailing, ready := range map[cluster.Member]bool{{}: false, peer1: false, peer2: true} {
 		p := &port{ailing: ailing, lease: Never}
 		d := NewDestination(p, id, source.Node, replicas)
 		d.Verified(0, root)
 		d.Receive(0, peer1, Sealed{id})
-		for now := 0; now <= readyAt; now += 10 {
-			require.NotContains(t, p.done, "Ready to a/1")
-			d.Tick(ms(now))
-		}
+		d.Tick(0)
+		d.Tick(ms(1000))
+		require.Equal(t, ready, slices.Contains(p.done, "Ready to a/1"))
+		d.Receive(ms(1000), peer2, Sealed{id})
+		d.Tick(ms(1000))
 		require.Contains(t, p.done, "Ready to a/1")
 	}
 }

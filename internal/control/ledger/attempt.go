@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -75,7 +76,29 @@ func (c Accept) apply(t *txn) error {
 	})
 }
 
-// admit lists the replicas of an inbound attempt: three, or two while a node is down (X4).
+// Shortfall says why a running desktop may not be paused for a cutover onto the given nodes, if it may not (X4).
+// With one peer, that peer alone could end the freeze.
+func (s *State) Shortfall(d *Desktop, inStep []cluster.Node) error {
+	relieving := d.Presence == Resident && (s.hosts(d.Host.Node) != nil || s.Ailing(d.Host.Node)) // its one peer is then the old host
+	if len(inStep) >= Replication || relieving {
+		return nil
+	}
+	cause := "too few of its nodes are up"
+	for _, n := range slices.Concat(slices.Sorted(maps.Keys(s.Nodes)), d.Copies()) {
+		switch holder, health := slices.Contains(d.Copies(), n), s.Nodes[n].Health; {
+		case slices.Contains(inStep, n) || health == Lost:
+		case health != Up:
+			cause = fmt.Sprint(n, " is down")
+		case holder && s.Ailing(n) && len(inStep) == Replication-1: // X7
+			return nil
+		case holder:
+			cause = fmt.Sprint(n, " is catching up")
+		}
+	}
+	return fmt.Errorf("the move waits for a third replica at site %s, since with two a single fault could freeze the desktop for long: %s", s.Site, cause)
+}
+
+// admit lists the replicas of an inbound attempt: three, or two where Shortfall allows that.
 func (t *txn) admit(d *Desktop, replicas []cluster.Member) error {
 	a := d.Attempt
 	switch {

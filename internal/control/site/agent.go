@@ -123,6 +123,7 @@ type Agent struct {
 	vitals          *vitals
 	space           ledger.Space // as last measured
 	standing        *standing
+	steadiness      steadiness
 	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
 
 	announceAlarm *loop.Alarm

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,11 +36,27 @@ type arrival struct {
 
 	touching *replica.Replica
 	touched  bool
+	vouched  bool       // it has sealed, so the source may count on it
+	released clock.Time // when RELEASE first came
 
 	image    *Image // once verified
 	verified clock.Time
 	ran      bool // ownership has passed to this node
 }
+
+// A request is a source's wish for an attempt, and when it first came.
+type request struct {
+	epoch cluster.Epoch
+	since clock.Time
+}
+
+const (
+	// catchUpWithin is how long a source is left without an answer while a replica catches up.
+	catchUpWithin = handoff.SettleAfter / 3
+
+	// openWithin is how long after RELEASE an attempt that has outlasted the freeze is left to end by itself.
+	openWithin = 2 * handoff.OpenDeadline
+)
 
 // An Image is a desktop's state at the pause, as the destination's host has received it.
 type Image struct {
@@ -57,6 +74,9 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 	decline := func(reason any) {
 		d.Send(from.Node, handoff.Decline{ID: p.ID, Reason: fmt.Sprint(reason), Highest: d.record.Highest})
 	}
+	if d.asked.epoch != p.Epoch {
+		d.asked = request{p.Epoch, d.now()}
+	}
 	switch {
 	case d.proposing || rec.Attempt != nil && rec.Attempt.Epoch >= p.Epoch:
 	case rec.Attempt != nil:
@@ -65,7 +85,9 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(fmt.Sprintf("site %s has already seen epoch %d", d.site(), rec.Highest))
 	case !rec.KeptBy(d.cfg.Self) || w == nil:
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
-	case w.Copying() && (len(d.inStep()) < 2 || !d.ledger.Degraded(rec)): // a replica that replaces a lost one may take minutes (X4)
+	case w.Copying() && d.now().Sub(d.asked.since) < catchUpWithin:
+	case !p.Stopped && d.mayPause(d.inStep()) != nil:
+		decline(d.mayPause(d.inStep()))
 	default:
 		attempt := ledger.Attempt{
 			Epoch: p.Epoch, From: from, To: d.cfg.Self.Node, Replicas: d.inStep(),
@@ -78,6 +100,22 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 			}
 			d.reconcile()
 		})
+	}
+}
+
+// mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not.
+func (d *desktop) mayPause(replicas []cluster.Member) error {
+	return cmp.Or(d.Steady(), d.ledger.Shortfall(d.record, ledger.NodesOf(replicas)))
+}
+
+// receive takes a message of the attempt. One that has outlasted the freeze, and has not been logged here, is polled at once (S1).
+func (v *arrival) receive(from cluster.Member, msg handoff.Message) {
+	now := v.d.now()
+	v.party.Receive(now, from, msg)
+	if release, ok := msg.(handoff.Release); ok && v.d.replica != nil && v.d.replica.Stamp().Opened != v.epoch {
+		if v.released = cmp.Or(v.released, now); release.Paused > handoff.MaxFreeze && now.Sub(v.released) > openWithin {
+			v.d.hurry(v.d.name)
+		}
 	}
 }
 
@@ -220,7 +258,9 @@ func (v *arrival) Holds(root page.Hash) bool {
 		v.touching, v.touched = r, false
 		r.Touch(func() { v.touched = v.touching == r })
 	}
-	return v.touched && v.d.replica.Holds(root)
+	holds := v.touched && v.d.replica.Holds(root) && (v.vouched || !v.d.steadiness.ending)
+	v.vouched = v.vouched || holds
+	return holds
 }
 
 func (v *arrival) LogOpen() {

@@ -54,6 +54,9 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 	if d.departure != nil || d.record.Attempt != nil {
 		return nil, fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy)
 	}
+	if err := a.Steady(); err != nil {
+		return nil, err
+	}
 	open := ledger.Open{Name: name, Epoch: d.record.Epoch, MoveID: moveID, To: to}
 	if to.Site() == a.site() { // X1
 		open.Replicas = slices.DeleteFunc(d.inStep(), func(m cluster.Member) bool { return !slices.Contains(d.record.Replicas, m) })
@@ -62,6 +65,9 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 			return nil, fmt.Errorf("%s does not hold the disk yet", to)
 		}
 		open.Replicas[0], open.Replicas[i] = open.Replicas[i], open.Replicas[0]
+		if err := d.mayPause(open.Replicas); err != nil && !d.record.Stopped {
+			return nil, err
+		}
 	}
 	d.noteLapse()
 	a.recordStalls(name) // the history leaves as it is when the attempt opens
@@ -90,6 +96,9 @@ func (d *desktop) inStep() []cluster.Member {
 // Pause freezes the desktop and starts the deadline (M3). It reports whether it did.
 func (p *Departure) Pause() bool {
 	defer p.d.reconcile()
+	if err := p.d.Steady(); err != nil {
+		p.Abandon(err.Error())
+	}
 	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.now())
 }
 
@@ -145,6 +154,8 @@ func (d *desktop) syncDeparture() {
 	case !rec.Closed(p.epoch):
 		if rec.Revoked || d.machine == nil && !rec.Stopped {
 			p.source.Abandon("the desktop stopped running at the source")
+		} else if d.steadiness.ending && !p.frozen {
+			p.source.Abandon(d.Steady().Error())
 		}
 		p.syncDrain()
 		d.wake(p.source.Tick(d.now()))

@@ -47,6 +47,7 @@ type desktop struct {
 	departure   *Departure
 	checkpoints checkpoints
 	arrival     *arrival
+	asked       request
 
 	enlisted    bool // among the agent's lessees
 	proposing   bool // a command of propose is in flight, or has just been refused
@@ -344,7 +345,7 @@ func (a *Agent) attempted(from cluster.Member, msg handoff.Message) {
 		p.source.Receive(a.now(), from, msg)
 	}
 	if v := d.arrival; v != nil && v.epoch == id.Epoch && v.party != nil {
-		v.party.Receive(a.now(), from, msg)
+		v.receive(from, msg)
 	} else if prepare, ok := msg.(handoff.Prepare); ok && from.Node.Site() != a.site() {
 		d.accept(from, prepare)
 	}

@@ -26,6 +26,8 @@ func (e *task) settle(leading bool) {
 	}
 	if s.epoch != a.Epoch {
 		*s = settlement{epoch: a.Epoch, due: e.now().Add(handoff.SettleAfter)}
+		// A host's new daemon cannot go on with the attempt, so nothing is gained by waiting (X2).
+		s.hurried = a.Index < e.joined && (a.From.Node == e.cfg.Self.Node || a.To == e.cfg.Self.Node)
 	}
 	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
 	switch {
@@ -34,6 +36,7 @@ func (e *task) settle(leading bool) {
 	case e.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
 		e.alarm.By(s.due)
 		return
+	case !leading && !e.Current(): // no verdict could be committed
 	case a.Inbound():
 		for _, r := range a.Replicas {
 			e.Send(r.Node, handoff.Poll{ID: id})

@@ -55,7 +55,9 @@ func TestADeadNodesDesktopBootsElsewhereInTime(t *testing.T) {
 }
 
 func TestARequestedMoveOutlivesEitherEnd(t *testing.T) {
-	w := impatient(t, 3)
+	sites := threeSites()
+	sites[1].Nodes = 4 // so that three are left for the cutover
+	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true, FailoverAfter: failoverAfter})
 	for _, end := range []string{"source", "destination"} {
 		w.each(end, func(w *world) {
 			d := w.boot(newName(), light())
@@ -162,20 +164,20 @@ func TestEveryLongStopIsShownWithItsCause(t *testing.T) {
 	}
 }
 
-func TestASiteWithADeadNodeTakesMoves(t *testing.T) {
+func TestAMoveIntoASiteWithADeadNodeWaitsForItAndSaysSo(t *testing.T) {
 	w := impatient(t, 3)
 	d := w.boot("alice", light())
 	revive := w.hit(w.Kill, "south/2")
 	w.alarm(south, "south/2 is silent, and its desktops and replicas go to other nodes")
-	require.Len(t, move(d, south).GetDestinationReplicas(), 2)
+	id := request(d, south)
+	d.waits("third replica at site south.*south/2 is down")
 	d.writes()
-	w.alarm(south, "fewer than three current replicas: alice")
-	move(d, north)
-	move(d, south)
+	require.Len(t, d.runs(), 1, "it was never paused")
 	revive()
+	require.Len(t, d.ends(id, arrived).GetDestinationReplicas(), 3)
 	w.whole()
 	require.Len(t, d.show().GetReplicas(), 3)
-	require.Equal(t, 3, d.judge().CutoversCompared)
+	require.Equal(t, 1, d.judge().CutoversCompared)
 }
 
 func TestDropTheLastReply(t *testing.T) {

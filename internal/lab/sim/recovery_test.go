@@ -246,17 +246,17 @@ func TestSiteCutOffFromTheWANKeepsWriting(t *testing.T) {
 	})
 }
 
-func TestSiteWithANodeDeadForDaysTakesMoves(t *testing.T) {
+func TestSiteWithANodeDeadForDaysGoesOnAndTakesItBack(t *testing.T) {
 	playOnce(t, func(s stage) {
+		s.tour("b/1")
 		s.node("b/3").crash()
 		s.run(time.Minute)
 		s.skip(3 * 24 * time.Hour)
-		for range 8 { // enough for the ledger to be compacted
-			s.tour("b", "c")
-		}
-		s.tour("b")
-		require.Len(s, s.d.record.Replicas, 2)
+		s.tour("c")
+		s.d.move("b")
+		s.neverPauses(time.Minute) // its attempts are enough for the ledger to be compacted
 		s.rest()
+		s.runsOn("b", 0)
 		require.Len(s, s.d.record.Replicas, 3)
 		s.neverRebooted()
 	})

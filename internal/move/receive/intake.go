@@ -77,7 +77,7 @@ func (in *intake) run(ctx context.Context) (any, error) {
 	if err != nil || keeper != in.Self {
 		return protocol.Redirect{Node: keeper}, err
 	}
-	if err := in.runnable(ctx); err != nil {
+	if err := cmp.Or(in.runnable(ctx), in.mayCutOver(in.Site.Record(in.name).Highest)); err != nil {
 		return nil, err
 	}
 	if err := in.open(ctx); err != nil {
@@ -290,7 +290,7 @@ func (in *intake) close() {
 func (in *intake) watch(ctx context.Context) (err error) {
 	for since := in.Site.Record(in.name).Highest; err == nil; {
 		if err = clock.Sleep(ctx, ordersEvery); err == nil {
-			err = cmp.Or(in.wellEnough(since), in.allowed(true))
+			err = cmp.Or(in.wellEnough(since), in.allowed(true), in.mayCutOver(since))
 		}
 	}
 	return err

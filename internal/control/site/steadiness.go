@@ -1,0 +1,82 @@
+package site
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+)
+
+// Only the daemons of an attempt can end its pause. So one that may be about to stand still, or to end, begins none (M9).
+
+const (
+	// longStop is the shortest stop of a daemon that can take a freeze past its limit.
+	longStop = handoff.MaxFreeze - handoff.ReadyDeadline
+
+	// After a long stop a daemon is unsteady for twice as long as it had run before it, within these bounds.
+	// A stop that comes after more than the upper one is taken for a single one.
+	unsteadyAtLeast, unsteadyAtMost = time.Second, 10 * time.Second
+
+	finishPoll = 5 * time.Millisecond
+)
+
+// steadiness is what a daemon knows of its own stops.
+type steadiness struct {
+	awake    clock.Time    // zero unless the daemon is being watched
+	stop     time.Duration // the last long one
+	woke     clock.Time    // from it
+	steadyAt clock.Time
+	ending   bool
+}
+
+// Awake says that the daemon is running. Whoever calls it does so at least ten times a second.
+func (a *Agent) Awake() {
+	s, now := &a.steadiness, a.now()
+	if stop := now.Sub(s.awake); s.awake != 0 && stop > longStop {
+		wait := unsteadyAtLeast
+		if ran := s.awake.Sub(s.woke); s.woke != 0 && ran < unsteadyAtMost {
+			wait = min(max(2*ran, wait), unsteadyAtMost)
+		}
+		s.stop, s.woke, s.steadyAt = stop, now, max(s.steadyAt, now.Add(wait))
+	}
+	s.awake = now
+}
+
+// Steady says why this node may not be a host in a pause that begins now, if it may not.
+func (a *Agent) Steady() error {
+	s := &a.steadiness
+	if s.awake != 0 {
+		a.Awake() // this may be the first thing that it does on waking
+	}
+	switch {
+	case s.ending:
+		return fmt.Errorf("the daemon of %s is stopping", a.cfg.Self.Node)
+	case a.now() < s.steadyAt:
+		return fmt.Errorf("the daemon of %s has just stood still for %v, and a pause waits until it runs steadily", a.cfg.Self.Node, s.stop.Round(10*time.Millisecond))
+	}
+	return nil
+}
+
+// FinishCutovers keeps the node out of further pauses, and calls done once none depends on it, or the ledgers have had their time to settle it.
+func (a *Agent) FinishCutovers(done func()) {
+	a.steadiness.ending = true
+	for _, name := range slices.Sorted(maps.Keys(a.desktops)) {
+		if d := a.desktops[name]; d != nil && d.departure != nil {
+			d.reconcile()
+		}
+	}
+	a.awaitCutovers(a.now().Add(handoff.SettleAfter), done)
+}
+
+func (a *Agent) awaitCutovers(deadline clock.Time, done func()) {
+	for _, d := range a.desktops {
+		if a.now() < deadline && (d.departure != nil || d.arrival != nil && d.arrival.vouched) {
+			a.cfg.Loop.After(finishPoll, func() { a.awaitCutovers(deadline, done) })
+			return
+		}
+	}
+	done()
+}

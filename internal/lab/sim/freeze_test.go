@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// neverPauses lets time pass, in which no attempt may come as far as a pause.
+func (s stage) neverPauses(length time.Duration) {
+	prepared := see[handoff.Prepared](s)
+	defer prepared.stop()
+	s.keepsWriting(length)
+	require.Empty(s, prepared.packets)
+}
+
+func TestAMoveWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
+	play(t, func(s stage) {
+		down := s.node("b/3").crash()
+		s.run(2 * shortFailover)
+		declined := see[handoff.Decline](s)
+		s.d.move("b/1")
+		s.neverPauses(2 * soon)
+		require.Contains(s, s.first(declined).msg.(handoff.Decline).Reason, "b/3 is down")
+		down.heal()
+		s.runsOn("b/1", 2*soon)
+		require.Len(s, s.d.record.Replicas, 3)
+	})
+}
+
+func TestAStoppedDesktopMovesOntoTwoReplicas(t *testing.T) {
+	play(t, func(s stage) {
+		s.d.power(false)
+		s.rest()
+		s.node("b/3").crash()
+		s.run(2 * shortFailover)
+		s.d.move("b")
+		s.until("it arrives", 2*soon, func() bool { return s.record("b/1").Presence == ledger.Resident })
+	})
+}
+
+func TestInsideASiteWithANodeDownOnlyADrainMovesADesktop(t *testing.T) {
+	play(t, func(s stage) {
+		s.node("a/3").crash()
+		s.run(2 * shortFailover)
+		s.d.move("a/2")
+		s.neverPauses(soon)
+		s.node("a/2").daemon.agent.Propose(ledger.StartDrain{Node: "a/1"}, nil)
+		s.runsOn("a/2", soon)
+		s.neverRebooted()
+	})
+}
+
+// READY once went out without the second peer, and the first then decided alone how long the freeze lasted.
+func TestAPeerThatSealsLateCostsTheAttemptAndNotTheFreeze(t *testing.T) {
+	play(t, func(s stage) {
+		late, ready := lose[handoff.Seal](s, to("b/3")), see[handoff.Ready](s)
+		s.d.move("b/1")
+		s.first(late)
+		s.run(handoff.ReadyDeadline)
+		require.Empty(s, ready.packets)
+		late.stop()
+		s.runsOn("b/1", soon)
+	})
+}
+
+func TestADaemonThatIsToldToStopLeavesNoDesktopPaused(t *testing.T) {
+	eachStep(t, func(t *testing.T, step any) {
+		for _, victim := range []cluster.Node{"a/1", "b/1", "b/2"} {
+			t.Run(string(victim), func(t *testing.T) {
+				playOnce(t, func(s stage) {
+					s.atStep(step, "b/1")
+					finished, n := false, s.node(victim)
+					n.daemon.agent.FinishCutovers(func() { finished = true })
+					s.until("the daemon may stop", soon, func() bool { return finished })
+					stop := n.crashDaemon()
+					s.until("the desktop runs", handoff.MaxFreeze, func() bool { return s.d.running() != nil })
+					s.run(time.Second)
+					require.NotNil(s, s.d.running())
+					stop.heal()
+					s.runsOn("b/1", 2*soon)
+					s.neverRebooted()
+				})
+			})
+		}
+	})
+}
+
+func TestAHostWhoseDaemonIsKilledInTheFreezeSettlesItOnceItIsBack(t *testing.T) {
+	for victim, step := range map[cluster.Node]any{"a/1": handoff.Seal{}, "b/1": handoff.Opened{}} {
+		t.Run(fmt.Sprintf("%s at %T", victim, step), func(t *testing.T) {
+			play(t, func(s stage) {
+				s.atStep(step, "b/1")
+				s.node(victim).crashDaemon().heal()
+				s.until("the daemon is back", soon, func() bool { return s.node(victim).daemon.agent != nil && s.node(victim).daemon.agent.Current() })
+				s.until("the desktop runs", time.Second, func() bool { return s.d.running() != nil })
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
+func TestAHostThatHasJustStoodStillBeginsNoPause(t *testing.T) {
+	for _, victim := range []cluster.Node{"a/1", "b/1"} {
+		t.Run(string(victim), func(t *testing.T) {
+			play(t, func(s stage) {
+				n, prepared := s.node(victim), see[handoff.Prepared](s)
+				var watch func()
+				watch = func() { n.daemon.agent.Awake(); n.daemon.After(50*time.Millisecond, watch) }
+				watch()
+				for i := range 8 {
+					stop := n.pauseDaemon()
+					s.run(600 * time.Millisecond)
+					if stop.heal(); i == 0 {
+						s.d.move("b/1")
+					}
+					s.run(700 * time.Millisecond)
+				}
+				require.Empty(s, prepared.packets)
+				s.runsOn("b/1", 2*soon)
+			})
+		})
+	}
+}

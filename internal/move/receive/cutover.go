@@ -1,0 +1,30 @@
+package receive
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+)
+
+// mayCutOver ends the session of a move that has little left to send and whose attempts this node would decline,
+// so that it holds nothing while it waits. Attempts with an epoch above since are this session's.
+func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
+	in.Site.Do(func() {
+		state := in.Site.Agent.State()
+		d := state.Desktop(in.name)
+		arrived := d.Presence == ledger.Resident && d.Host.Node == in.Self
+		if in.hello.Stopped || d.Attempt != nil || arrived {
+			return
+		}
+		beginning := in.hello.Worth >= ledger.Coming && !in.stepped.Load()
+		up := slices.DeleteFunc(d.Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
+		if short := state.Shortfall(d, up); short != nil && (in.local || d.Highest > since || beginning && in.hello.Load) {
+			err = protocol.Refusal{Reason: short.Error(), Held: true}
+		} else if beginning {
+			err = in.Site.Agent.Steady()
+		}
+	})
+	return err
+}
