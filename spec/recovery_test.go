@@ -37,3 +37,19 @@ func TestEachAssumptionOfRecoveryIsNeeded(t *testing.T) {
 		t.Run(c.name, c.in(recovery))
 	}
 }
+
+const doubt = "doubt.pml"
+
+func TestEndingADoubtIsSafe(t *testing.T) { holds(t, doubt, "") }
+
+func TestEachRuleOfADoubtIsNeeded(t *testing.T) {
+	for i, name := range []string{
+		"the desktop resumes while a site is silent",
+		"a site names only the desktops that it owns",
+		"a site answers while a cutover from a lost site is open",
+		"a site answers before it has lost the same sites",
+		"answers outlast the loss of another site",
+	} {
+		t.Run(fmt.Sprint(i+1, " ", name), counterexample{name, fmt.Sprintf("BREAK=%d", i+1), "1"}.in(doubt))
+	}
+}

@@ -182,7 +182,7 @@ func TestLossesAreNeverUnderstated(t *testing.T) {
 		{[]cluster.Node{"a/1", "a/2", "a/3"}, "", "every copy"},
 	} {
 		found := findings{}
-		found.addLoss(ledger.NewState("a"), resident(), c.gone, func(m cluster.Member) bool { return m.Node != c.restarted })
+		found.addLoss(risks{}, ledger.NewState("a"), resident(), loss{gone: c.gone, present: func(m cluster.Member) bool { return m.Node != c.restarted }})
 		require.Len(t, found, 1)
 		require.Contains(t, found.sentences()[0], c.want, c)
 	}

@@ -95,13 +95,3 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 	}
 	return desktops, err
 }
-
-// sightings returns the desktops that the other sites own, without asking the one that is lost, if any.
-func (s *server) sightings(ctx context.Context, lost cluster.Site) (seen []ledger.Sighting, unreachable []string) {
-	others := slices.DeleteFunc(s.sites(), func(other cluster.Site) bool { return other == s.self.Site() || other == lost })
-	desktops, unreachable := s.listDesktopsAs(ctx, others, &apiv1.ListDesktopsRequest{WithDeleted: true})
-	for _, d := range desktops {
-		seen = append(seen, ledger.Sighting{Name: d.GetName(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch())})
-	}
-	return seen, unreachable
-}

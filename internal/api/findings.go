@@ -22,12 +22,26 @@ func (f findings) sentences() []string {
 	return all
 }
 
-// addLoss notes what a desktop stands to lose if its site goes on without some nodes.
-// present reports whether a node is still in the given incarnation.
-func (f findings) addLoss(state *ledger.State, d *ledger.Desktop, gone []cluster.Node, present func(cluster.Member) bool) {
-	isGone := func(m cluster.Member) bool { return slices.Contains(gone, m.Node) }
+// A loss is a site's going on without some nodes.
+type loss struct {
+	gone []cluster.Node
+
+	// majority means that they could change the ledger by themselves, and so may have replaced a host that this one still names.
+	majority bool
+
+	// present reports whether a node is still in the given incarnation.
+	present func(cluster.Member) bool
+}
+
+// addLoss notes what a desktop stands to lose, and adds that to the risks if it is any of its writes.
+func (f findings) addLoss(r risks, state *ledger.State, d *ledger.Desktop, l loss) {
+	isGone := func(m cluster.Member) bool { return slices.Contains(l.gone, m.Node) }
+	risk := func(statement string) {
+		f.add(statement, d.Name)
+		r.add(riskWrites, d.Spec.ID)
+	}
 	if a := d.Attempt; a.Inbound() && slices.ContainsFunc(a.Replicas, isGone) {
-		f.add("these cutovers are settled by the other replicas, and may go back to the moment of the pause", d.Name)
+		risk("these cutovers are settled by the other replicas, and may go back to the moment of the pause")
 	}
 	if d.Presence != ledger.Resident || !slices.ContainsFunc(d.Replicas, isGone) {
 		return
@@ -36,20 +50,23 @@ func (f findings) addLoss(state *ledger.State, d *ledger.Desktop, gone []cluster
 	held, sure := 0, 0
 	for _, m := range d.Replicas {
 		if !isGone(m) && !state.LockedOut(m.Node) {
-			if held++; present(m) {
+			if held++; l.present(m) {
 				sure++
 			}
 		}
 	}
-	hostStays := !isGone(d.Host) && present(d.Host) && !d.Revoked
+	hostStays, whole := !isGone(d.Host) && l.present(d.Host) && !d.Revoked, sure >= len(d.Replicas)-1
 	switch {
 	case held == 0:
-		f.add("these lose every copy of their disks", d.Name)
-	case hostStays:
+		risk("these lose every copy of their disks")
+		r.add("copies", d.Spec.ID)
+	case hostStays && (whole || !l.majority):
 		f.add("these keep their hosts, and have fewer replicas", d.Name)
-	case sure >= len(d.Replicas)-1:
+	case hostStays:
+		risk("these keep their hosts, and may lose acknowledged writes, if the silent nodes took them over meanwhile")
+	case whole:
 		f.add("these lose their memory, and boot on another node with every acknowledged write", d.Name)
 	default:
-		f.add("these lose their memory, and may lose acknowledged writes", d.Name)
+		risk("these lose their memory, and may lose acknowledged writes")
 	}
 }

@@ -32,6 +32,8 @@ func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (
 		return s.nameRevision(ctx, q)
 	case *apiv1.GetRevisionRequest_User:
 		return s.tokensRevision(ctx, subject.User)
+	case *apiv1.GetRevisionRequest_Recovery:
+		return s.recoveryRevision(ctx)
 	case *apiv1.GetRevisionRequest_Roster:
 		return atSigner(ctx, s, "", peer.GetRevision, q, func(signer roster.Signer) (*apiv1.GetRevisionResponse, error) {
 			return revision{at: signer.Now()}.answer(), nil

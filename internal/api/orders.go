@@ -90,7 +90,11 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("site.recover", fmt.Sprintf("block %d of the disk is given up", c.Rot.Number))
 	case ledger.Recover:
 		return event(either(c.Recovery.Discard, "desktop.discard", "desktop.recover"), "lost with site "+string(c.Site))
-	case ledger.Salvage:
+	case ledger.LoseSilentNode:
+		return event("node.lose", "")
+	case ledger.LoseSilentSite:
+		return event(ledger.ActionSiteLost, "")
+	case ledger.Salvage, ledger.Permit:
 		return event("site.recover", "stuck failovers may use any disk")
 	}
 	words := camelWord.FindAllString(reflect.TypeOf(c).Name(), -1)

@@ -1,143 +1,231 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
-	surveyFor     = time.Second
 	restartWithin = 15 * time.Second
+
+	// acceptedFor is how soon after its revision was read an order to recover the site must take effect.
+	acceptedFor = time.Minute
+
+	siteRecovery = "site recover"
 )
 
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
+// It gives up nothing but what the plan that it is bound to did (X5).
 func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (*apiv1.RecoverSiteResponse, error) {
 	if !s.recovering.TryLock() {
-		return nil, unavailable("another call is recovering site %s", s.self.Site())
+		return nil, s.errRecovering()
 	}
 	defer s.recovering.Unlock()
-	consequences, err := s.restart(ctx, q.GetConfirm())
+	if !q.GetConfirm() {
+		p, err := s.planRecovery(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.shown(ctx, siteRecovery, &p.plan)
+		return &apiv1.RecoverSiteResponse{Consequences: p.consequences}, nil
+	}
+	seen, err := parseRevision(q.GetSeen())
+	if seen == nil && err == nil {
+		seen, err = s.acceptRecovery(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(consequences) > 0 && !q.GetConfirm() {
-		return &apiv1.RecoverSiteResponse{Consequences: consequences}, nil
+	ticket := seen.counts[string(s.self)]
+	accepted, ok := s.accepted.get(ticket)
+	if !ok {
+		accepted = new(recovery)
 	}
-	stuck, salvage := findings{}, false
-	var rotten []*ledger.Desktop
-	err = s.read(func(state *ledger.State) {
-		for _, d := range state.Desktops {
-			if d.Recovering() && s.Site.Agent.Unsettled(d.Name) > stuckAfter {
-				stuck.add(salvaged(state, d), d.Name)
-				salvage = true
-			} else if d.Rotten() {
-				stuck.add(fmt.Sprintf("block %d of these takes the newest version on another node that answers, or else the image's, and may lose acknowledged writes", d.Rot.Number), d.Name)
-				rotten = append(rotten, d)
-			}
-		}
-	})
-	if err == nil && salvage && q.GetConfirm() {
-		err = s.apply(ctx, ledger.Salvage{}, string(s.self.Site()))
-	}
-	for _, d := range rotten {
-		if err == nil && q.GetConfirm() {
-			err = s.applyTo(ctx, d, ledger.Forfeit{Name: d.Name, Rot: d.Rot})
-		}
-	}
-	if consequences = append(consequences, stuck.sentences()...); len(consequences) == 0 {
-		consequences = []string{"none: the ledger has a quorum, and no failover is stuck"}
+	consequences, err := s.recoverSite(ctx, accepted)
+	if err == nil {
+		s.accepted.forget(ticket)
+		s.carriedOut(ctx, siteRecovery)
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
 }
 
-// salvaged says what ledger.Salvage does to a failover.
-func salvaged(state *ledger.State, d *ledger.Desktop) string {
-	left := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
-	if len(left) == 0 {
-		return "no copy of the disk is left, so these boot from the first that returns, however old"
-	}
-	slices.Sort(left)
-	return fmt.Sprintf("these boot from the newest disk on %s, and lose any acknowledged write that it lacks", enumerate(left))
+func (s *server) errRecovering() error {
+	return unavailable("another call is recovering site %s", s.self.Site())
 }
 
-// restart forces the ledger to go on without its silent voters, if confirmed, and returns once the failovers
-// that this starts have had time to end. It returns no consequences if the ledger turns out to have a quorum.
-func (s *server) restart(ctx context.Context, confirm bool) (consequences []string, err error) {
-	if s.current() == nil {
-		return nil, nil
+func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionResponse, error) {
+	if !callerOf(ctx).Role.Allows(pki.Admin) {
+		return nil, errorf(connect.CodePermissionDenied, "this revision needs the role %s", pki.Admin)
 	}
-	agent := s.Site.Agent
-	s.Site.Do(agent.Survey)
-	defer s.Site.Do(agent.EndSurvey)
-	elsewhere, unreachable := s.sightings(ctx, "")
-	if err := pause(ctx, surveyFor, nil); err != nil {
+	if !s.recovering.TryLock() {
+		return nil, s.errRecovering()
+	}
+	defer s.recovering.Unlock()
+	r, err := s.acceptRecovery(ctx)
+	if err != nil {
 		return nil, err
 	}
-	err = s.Site.Wait(ctx, func(done func(error)) {
-		plan, err := agent.PlanRecovery()
-		switch {
-		case err != nil || agent.Current():
-		case plan == nil:
-			err = unavailable("every voter of site %s answers, so its ledger needs no recovery; if it stays without a quorum, see 'driftdesk status'", s.self.Site())
-		default:
-			plan.Elsewhere = elsewhere
-			if consequences = restarted(plan, unreachable); confirm {
-				s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", plan.Silent, "locked_out", plan.LockOut)
-				agent.Recover(plan)
-			}
-		}
-		done(err)
-	})
-	if err != nil || len(consequences) == 0 || !confirm {
-		return consequences, err
-	}
-	s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
-	for began := time.Now(); err == nil && s.current() != nil; err = pause(ctx, lookEvery, nil) {
-		if time.Since(began) > restartWithin {
-			return nil, errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
-		}
-	}
-	return consequences, pause(ctx, stuckAfter+surveyFor, nil)
+	return r.answer(), nil
 }
 
-// restarted says what a plan does.
-func restarted(plan *site.Recovery, unreachable []string) []string {
-	state, silent, found, left := plan.State, enumerate(plan.Silent), findings{}, map[string]bool{}
-	for _, seen := range plan.Elsewhere {
-		if left[seen.Name] = state.Left(seen); left[seen.Name] {
-			found.add(fmt.Sprintf("these have moved to site %s, and stay there", seen.Site), seen.Name)
+// acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
+func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
+	p, err := s.planRecovery(ctx)
+	if err == nil {
+		err = s.errIfUnread(ctx, siteRecovery, &p.plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ticket := rand.Uint64N(1<<63-1) + 1
+	s.accepted.put(ticket, p, acceptedFor)
+	return &revision{map[string]uint64{string(s.self): ticket}, time.Now()}, nil
+}
+
+// surveySite returns a plan to restart the ledger, or nil if that has a quorum. It calls act, on the loop, while the plan holds.
+func (s *server) surveySite(ctx context.Context, act func(*site.Recovery) error) (*site.Recovery, error) {
+	if s.current() == nil {
+		return nil, nil //nolint:nilnil // as documented
+	}
+	restart, err := loop.Await(ctx, s.Site.Real, func(done func(*site.Recovery, error)) {
+		s.Site.Agent.Survey(func(r *site.Recovery, err error) {
+			if err = cmp.Or(err, context.Cause(ctx)); r != nil && err == nil {
+				err = act(r)
+			}
+			done(r, err)
+		})
+	})
+	if errors.Is(err, site.ErrNoNeed) {
+		err = unavailable("%v; if %s stays without a quorum, see 'driftdesk status'", err, s.self)
+	}
+	return restart, err
+}
+
+// planRecovery changes nothing.
+func (s *server) planRecovery(ctx context.Context) (*recovery, error) {
+	restart, err := s.surveySite(ctx, func(*site.Recovery) error { return nil })
+	if err != nil {
+		return nil, err
+	} else if restart == nil {
+		return s.planRepairs()
+	}
+	if err := s.errIfListening(ctx, restart); err != nil {
+		return nil, err
+	}
+	return planRestart(restart, s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })), nil
+}
+
+// errIfListening refuses to lock out a node whose daemon is there, and only slow.
+func (s *server) errIfListening(ctx context.Context, r *site.Recovery) error {
+	if !r.LockOut {
+		return nil
+	}
+	members := slices.DeleteFunc(slices.Clone(r.Silent), s.Roster.Removed)
+	if slow := s.probe(ctx, members).listening; len(slow) > 0 {
+		return unavailable("a daemon takes connections on %s, but has not answered, and a node that is up is never locked out: "+
+			"wait for it, check the network with 'driftdesk doctor', or switch it off", enumerate(slow))
+	}
+	return nil
+}
+
+func (s *server) recoverSite(ctx context.Context, accepted *recovery) (consequences []string, err error) {
+	expires := time.Now().Add(acceptedFor)
+	restart, err := s.surveySite(ctx, func(r *site.Recovery) error {
+		p := planRestart(r, accepted.known)
+		if err := p.errIfWorse(accepted.risks); err != nil {
+			return err
+		} else if time.Now().After(expires) {
+			return unavailable("node %s stood still for too long to act on the order", s.self)
+		}
+		s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
+		consequences, r.Elsewhere = p.consequences, p.left
+		s.Site.Agent.Recover(r)
+		return nil
+	})
+	if err == nil && restart != nil {
+		s.note(ctx, "site.recover", string(s.self.Site()), "forced the ledger to go on without its silent nodes")
+		err = s.awaitRestart(ctx, restart)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p, err := s.planRepairs()
+	if err != nil {
+		return nil, err
+	}
+	if restart == nil {
+		if err := p.errIfWorse(accepted.risks); err != nil {
+			return nil, err
 		}
 	}
-	residents := 0
-	for _, d := range state.Desktops {
-		if d.Presence == ledger.Resident && !left[d.Name] {
-			residents++
-			found.addLoss(state, d, plan.Silent, func(m cluster.Member) bool { return plan.Present[m] })
+	repaired, err := s.repair(ctx, p, accepted.risks)
+	if restart == nil {
+		return p.consequences, err
+	} else if err != nil {
+		return nil, errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
+	}
+	return append(consequences, repaired...), nil
+}
+
+// awaitRestart returns once the survivors have joined the forced ledger, and the failovers that this starts have had time to end.
+func (s *server) awaitRestart(ctx context.Context, r *site.Recovery) error {
+	for began := time.Now(); ; {
+		joined := true
+		err := s.read(func(state *ledger.State) {
+			for m := range r.Present {
+				joined = joined && (state.Live(m) || state.LockedOut(m.Node) || !slices.Contains(r.Survivors, m.Node))
+			}
+		})
+		late := time.Since(began) > restartWithin
+		switch {
+		case err == nil && (joined || late):
+			return pause(ctx, stuckAfter+time.Second, nil)
+		case late:
+			return errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
+		}
+		if err := pause(ctx, lookEvery, nil); err != nil {
+			return err
 		}
 	}
-	consequences := []string{
-		fmt.Sprintf("the ledger goes on from the newest copy on %s (desktops at this site: %d)", enumerate(plan.Survivors), residents),
-		fmt.Sprintf("changes that only %s recorded are lost: desktops that were lately created or moved here may be forgotten, and deleted ones may return", silent),
+}
+
+// repair carries out those of the repairs whose risks have been accepted, and says what it did and what it left.
+func (s *server) repair(ctx context.Context, p *recovery, accepted risks) ([]string, error) {
+	said, permit := findings{}, ledger.Permit{Leaves: map[string]ledger.Leave{}, Look: p.look}
+	for _, r := range p.repairs {
+		switch d := r.desktop; {
+		case !r.risks.within(accepted):
+			said.add("these are stuck for a reason that the plan did not name, so run the command again", d.Name)
+			continue
+		case d.Recovering():
+			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Epoch, Without: r.without}
+		default:
+			if err := s.applyTo(ctx, d, ledger.Forfeit{Name: d.Name, Rot: d.Rot}); err != nil {
+				return nil, err
+			}
+		}
+		said.add(r.statement, r.desktop.Name)
 	}
-	if plan.LockOut {
-		consequences = append(consequences, fmt.Sprintf("%s are declared lost, for good; switch them off first, since if they are only cut off they go on running their desktops", silent))
-	} else {
-		consequences = append(consequences, fmt.Sprintf("%s may return later and follow this ledger", silent))
+	switch {
+	case len(permit.Leaves) == 0:
+		return said.sentences(), nil
+	case p.guarded:
+		return said.sentences(), s.applyNow(ctx, permit, string(s.self.Site()))
+	case len(permit.Leaves) < p.failovers:
+		return nil, unavailable("site %s can only free all its failovers at once until it is upgraded, and some are not in the plan: repeat the command", s.self.Site())
 	}
-	if len(plan.Survivors) < 2 {
-		consequences = append(consequences, "with one node left, no desktop can boot or write until another joins the site")
-	}
-	if len(unreachable) > 0 {
-		consequences = append(consequences, fmt.Sprintf("a desktop that lately moved to %s, which did not answer, may run here as well", enumerate(unreachable)))
-	}
-	return append(consequences, found.sentences()...)
+	return said.sentences(), s.applyNow(ctx, ledger.Salvage{}, string(s.self.Site()))
 }

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -105,7 +106,8 @@ func (s *server) bind(ctx context.Context, q client.Order) error {
 // bindUnary binds each order that is not for a desktop. Those are bound as they are routed.
 func (s *server) bindUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if order, ok := request.Any().(client.Order); ok && client.Subject(order) != nil && !callerOf(ctx).fetch {
+		_, slow := request.Any().(*apiv1.RecoverSiteRequest) // to bind, so its handler does that
+		if order, ok := request.Any().(client.Order); ok && client.Subject(order) != nil && !callerOf(ctx).fetch && !slow {
 			if err := s.bind(ctx, order); err != nil {
 				return nil, err
 			}

@@ -101,6 +101,8 @@ type server struct {
 	peers      *client.Transport
 	crowd      *crowd
 	recovering sync.Mutex // held by the call that is surveying the site
+	readings   memo[reading, risks]
+	accepted   memo[uint64, *recovery] // by the count in their revisions
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.

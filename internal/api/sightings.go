@@ -47,6 +47,33 @@ func (s *server) sightingsAt(ctx context.Context, lost []cluster.Site, names []s
 	return known
 }
 
+// sightingsOf asks the other sites about the desktops that match in a state which nothing else uses meanwhile.
+// A site keeps a record of every desktop that it has had, so one that moves while they answer is not missed.
+func (s *server) sightingsOf(ctx context.Context, state *ledger.State, match func(*ledger.Desktop) bool) sightings {
+	names := slices.DeleteFunc(state.Names(), func(name string) bool { return !match(state.Desktop(name)) })
+	if len(names) == 0 {
+		return sightings{}
+	}
+	return s.sightingsAt(ctx, append(state.Lost(), state.Site), names)
+}
+
+// highest returns the sighting of a name that has the highest epoch, or an empty one.
+func (k sightings) highest(name string) (last ledger.Sighting) {
+	for _, seen := range k.byName[name] {
+		if other := sightingOf(seen.GetDesktop()); other.Epoch > last.Epoch {
+			other.Deleted = seen.GetErased()
+			last = other
+		}
+	}
+	return last
+}
+
+// departure returns the sighting that shows a resident to have left, if there is one.
+func (k sightings) departure(state *ledger.State, d *ledger.Desktop) (ledger.Sighting, bool) {
+	seen := k.highest(d.Name)
+	return seen, seen.Epoch > d.Sighting().Epoch && state.Left(seen)
+}
+
 // latest returns the sighting of a name that has the highest epoch, or that of the site that owns its desktop.
 func (k sightings) latest(name string) *apiv1.Sighting {
 	if i := slices.IndexFunc(k.byName[name], (*apiv1.Sighting).GetOwned); i >= 0 {

@@ -22,10 +22,11 @@ const probeWithin = 300 * time.Millisecond
 type silence struct {
 	stopped     []cluster.Node // the machine answers, and says that no daemon listens
 	unreachable []cluster.Node // the machine is down, or the network between
+	listening   []cluster.Node // a daemon is there
 }
 
 // probeSilence dials the nodes that this one has no reason to think are up.
-func (s *server) probeSilence(ctx context.Context) (found silence) {
+func (s *server) probeSilence(ctx context.Context) silence {
 	var nodes []cluster.Node
 	s.Site.Do(func() {
 		state := s.Site.Agent.State()
@@ -33,6 +34,10 @@ func (s *server) probeSilence(ctx context.Context) (found silence) {
 			return n == s.self || state.LockedOut(n) || s.Site.Agent.Current() && state.Nodes[n].Health == ledger.Up
 		})
 	})
+	return s.probe(ctx, nodes)
+}
+
+func (s *server) probe(ctx context.Context, nodes []cluster.Node) (found silence) {
 	ctx, cancel := context.WithTimeout(ctx, probeWithin)
 	defer cancel()
 	errs := make([]error, len(nodes))
@@ -48,9 +53,12 @@ func (s *server) probeSilence(ctx context.Context) (found silence) {
 	}
 	dials.Wait()
 	for i, err := range errs {
-		if errors.Is(err, syscall.ECONNREFUSED) {
+		switch {
+		case err == nil:
+			found.listening = append(found.listening, nodes[i])
+		case errors.Is(err, syscall.ECONNREFUSED):
 			found.stopped = append(found.stopped, nodes[i])
-		} else if err != nil {
+		default:
 			found.unreachable = append(found.unreachable, nodes[i])
 		}
 	}

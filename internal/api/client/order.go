@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -53,6 +54,17 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 		q.Subject = &apiv1.GetRevisionRequest_User{User: order.GetUser()}
 	case *apiv1.ReaddressNodeRequest, *apiv1.RevokeCredentialsRequest:
 		q.Subject = &apiv1.GetRevisionRequest_Roster{Roster: true}
+	case *apiv1.RecoverSiteRequest:
+		if !order.GetConfirm() {
+			return nil
+		}
+		q.Subject = &apiv1.GetRevisionRequest_Recovery{Recovery: true}
+	case *apiv1.DeclareLostRequest:
+		site, _, node := strings.Cut(order.GetTarget(), "/")
+		if !order.GetConfirm() || !node {
+			return nil
+		}
+		q.Subject = &apiv1.GetRevisionRequest_Site{Site: site}
 	default:
 		return nil
 	}
@@ -69,6 +81,8 @@ func Bind(ctx context.Context, api Finder, order Order) (err error) {
 	case Subject(order) != nil:
 		answer, err = api.GetRevision(ctx, Subject(order))
 		if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodePermissionDenied { // as that tells all but admins
+			return nil
+		} else if code == connect.CodeInvalidArgument && Subject(order).GetRecovery() { // a node in protocol version 2
 			return nil
 		}
 	case named != nil && named.GetName() != "":

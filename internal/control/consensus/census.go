@@ -26,6 +26,7 @@ type Standing struct {
 	Nonce  uint64
 	Leader cluster.Node
 	Log    [][]byte
+	Leased bool `cbor:",omitempty"`
 
 	log *logImage
 }
@@ -62,7 +63,7 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	}
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records()})
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased})
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {
@@ -75,6 +76,10 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 	}
 	if err != nil {
 		m.cfg.Log.Warn("a node sent a ledger that cannot be read", "node", from, "error", err)
+		return
+	}
+	if m.shuns(from, s.log.hard.GetTerm()) || outgrows(s.log.hard, m.Term()) {
+		delete(m.census.answers, from)
 		return
 	}
 	m.census.answers[from] = s

@@ -130,6 +130,7 @@ type Member struct {
 	ticked     clock.Time
 	asked      clock.Time
 	leased     clock.Time
+	rivalry    rivalry
 	barriers   []raft.ReadState // confirmed, and waiting for their entries
 	handling   bool
 	beating    bool // Raft's clock has just ticked
@@ -278,13 +279,13 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 	case Standing:
 		m.count(from, &msg)
 	case Reset:
-		m.reset(msg)
+		m.reset(from, msg)
 	}
 }
 
 func (m *Member) step(from cluster.Node, raw Raft) {
 	msg := new(pb.Message)
-	if m.raft == nil || proto.Unmarshal(raw.Data, msg) != nil || msg.GetFrom() != raftID(from) {
+	if m.raft == nil || proto.Unmarshal(raw.Data, msg) != nil || msg.GetFrom() != raftID(from) || m.shuns(from, msg.GetTerm()) {
 		return
 	}
 	if m.forgot(msg) {

@@ -105,6 +105,16 @@ func (m *Member) Survivors() (nodes []cluster.Node, silentVoters, allVoters int)
 	return nodes, silentVoters, len(log.voters())
 }
 
+// Leaseholder returns a node that answered the census while it had a lease, if any did.
+func (m *Member) Leaseholder() cluster.Node {
+	for _, node := range m.cfg.Nodes {
+		if m.census != nil && m.census.answers[node] != nil && m.census.answers[node].Leased {
+			return node
+		}
+	}
+	return ""
+}
+
 // EndSurvey ends a census that Survey started, unless the member still needs it to be admitted.
 func (m *Member) EndSurvey() {
 	if m.raft != nil {
@@ -145,14 +155,14 @@ func (m *Member) Force(snapshot []byte) {
 		}
 	}
 	_, last := log.last()
-	forced := newLog(last+forcedLead, log.hard.GetTerm()+forcedLead, conf, snapshot)
+	forced := newLog(last+forcedLead, log.forcedTerm(), conf, snapshot)
 	for _, node := range survivors {
 		m.cfg.Send(node, Reset{forced.records()})
 	}
 }
 
-func (m *Member) reset(msg Reset) {
-	if log, err := parseLog(msg.Log); err == nil && log.hard.GetTerm() > m.log.export().hard.GetTerm() {
+func (m *Member) reset(from cluster.Node, msg Reset) {
+	if log, err := parseLog(msg.Log); err == nil && log.hard.GetTerm() > m.Term() && !m.shuns(from, log.hard.GetTerm()) {
 		m.cfg.Log.Warn("an operator has forced the ledger to go on without some of its voters")
 		m.admit(log)
 	}

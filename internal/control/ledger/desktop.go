@@ -91,6 +91,9 @@ type Desktop struct {
 	// Salvage lets the next failover take the best disk that it can find. Only an operator sets it.
 	Salvage bool
 
+	// Leave does the same for one failover, and says which disks that may do without. It is replaced, never changed.
+	Leave Leave `cbor:",omitzero"`
+
 	// Salvaged is the latest epoch that such a failover began. A damaged copy from before may hold writes that no other has.
 	Salvaged cluster.Epoch `cbor:",omitempty"`
 

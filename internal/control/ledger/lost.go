@@ -47,11 +47,27 @@ func (s *State) MayHearOf(lost cluster.Site) bool {
 		len(s.matching(func(d *Desktop) bool { return d.LeavingFor(lost) })) == 0
 }
 
-// LoseSite locks another site out for good (X5). Desktops on their way there stay here, unless they have moved on.
+// Stranded reports whether the desktop's attempt waits for the verdict of a site that has been lost (R6).
+func (s *State) Stranded(d *Desktop) bool {
+	return d.Attempt != nil && s.LostSites[d.Attempt.To.Site()]
+}
+
+// ComingFromLost reports whether the desktop's attempt is from a site that has been lost.
+func (s *State) ComingFromLost(d *Desktop) bool {
+	return d.Attempt.Inbound() && s.LostSites[d.Attempt.From.Node.Site()]
+}
+
+// MovedOn reports whether a sighting shows that the desktop's attempt passed ownership, and that the desktop then left the lost site or ended.
+func (s *State) MovedOn(d *Desktop, lost cluster.Site, seen Sighting) bool {
+	return d.LeavingFor(lost) && seen.Epoch > d.Attempt.Epoch && (seen.Deleted || seen.Site != s.Site && seen.Site != lost && !s.LostSites[seen.Site])
+}
+
+// LoseSite locks another site out for good (X5). In a guarded ledger, the attempts towards it stay open until EndDoubt.
 type LoseSite struct {
 	Site cluster.Site
 
-	// Elsewhere is where other sites run desktops. It makes up for verdicts that were lost with the site. IDs are ignored.
+	// Elsewhere is where other sites run desktops. In a ledger that is not guarded yet, it makes up for
+	// verdicts that were lost with the site, and any other desktop on its way there stays here. IDs are ignored.
 	Elsewhere []Sighting
 
 	// Hearsay means that the operator told another site, and so has not seen what this one stands to lose.
@@ -74,19 +90,62 @@ func (c LoseSite) apply(t *txn) error {
 	delete(t.Revoked.Owed, c.Site)
 	delete(t.OwedPauses, c.Site)
 	t.abandon()
-	t.yield(c.Elsewhere)
+	if !t.Guarded() {
+		t.yield(c.Elsewhere)
+	}
 	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
-		if d.LeavingFor(c.Site) {
-			// The lost site may have told the registrars of later epochs than the one that goes on here.
-			d.Highest += epochLead
-			d.Attempt, d.Outranks = nil, d.Highest
-			t.announce(d)
+		if d.LeavingFor(c.Site) && !t.Guarded() {
+			t.resume(d)
 		}
-		if m := d.Pending(); m != nil && m.To == c.Site {
-			d.end(t.now, Failed, fmt.Sprintf("site %s was %v", c.Site, ErrLost))
+		if !d.LeavingFor(c.Site) {
+			t.failMove(d, c.Site)
 		}
 		d.Owed = slices.DeleteFunc(d.Owed, func(o Owed) bool { return o.Site == c.Site })
 		d.Tell = slices.DeleteFunc(d.Tell, func(s cluster.Site) bool { return s == c.Site })
 	})
 	return nil
+}
+
+// resume closes an attempt towards a lost site as STAYED. That site may have told the registrars of later epochs than the one that goes on here.
+func (t *txn) resume(d *Desktop) {
+	d.Highest += epochLead
+	d.Attempt, d.Outranks = nil, d.Highest
+	t.announce(d)
+}
+
+func (t *txn) failMove(d *Desktop, lost cluster.Site) {
+	if m := d.Pending(); m != nil && m.To == lost {
+		d.end(t.now, Failed, fmt.Sprintf("site %s was %v", lost, ErrLost))
+	}
+}
+
+// EndDoubt closes an attempt towards a lost site (R6). Unless the sighting shows that the desktop has moved on,
+// it is its proposer's word that no other site has one that does, and that each answered with the given View.
+type EndDoubt struct {
+	Name  string
+	Epoch cluster.Epoch
+	View  uint64
+	Seen  Sighting
+}
+
+func (EndDoubt) needs() int { return GuardedSince }
+
+func (c EndDoubt) apply(t *txn) error {
+	return t.edit(c.Name, func(d *Desktop) error {
+		if !t.Stranded(d) || d.Attempt.Epoch != c.Epoch {
+			return ErrStale
+		}
+		a, lost := d.Attempt, d.Attempt.To.Site()
+		switch {
+		case t.MovedOn(d, lost, c.Seen):
+			d.Attempt = nil
+			t.depart(d, a)
+			return d.learn(c.Seen)
+		case c.View != t.Directory.View:
+			return ErrStale
+		}
+		t.resume(d)
+		t.failMove(d, lost)
+		return nil
+	})
 }

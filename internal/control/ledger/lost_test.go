@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func TestHearsayOfALossEndsNoDoubtAboutACutover(t *testing.T) {
@@ -17,5 +19,44 @@ func TestHearsayOfALossEndsNoDoubtAboutACutover(t *testing.T) {
 	require.ErrorIs(t, f.try(LoseSite{Site: "a", Hearsay: true}), ErrStale)
 	require.Empty(t, f.Lost())
 	f.do(LoseSite{Site: "b"})
+	doubt := EndDoubt{Name: "ann", Epoch: f.Desktop("ann").Attempt.Epoch}
+	require.ErrorIs(t, f.try(doubt), ErrStale, "the sites answered with another view")
+	doubt.View = f.Directory.View
+	f.do(doubt)
 	require.Nil(t, f.Desktop("ann").Attempt)
+}
+
+func TestALeaveEndsWithItsFailover(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.create("ann")
+	f.join("a/1")
+	f.judge("a/3", Gone)
+	d, first, both := f.Desktop("ann"), []cluster.Node{"a/1"}, []cluster.Node{"a/1", "a/2"}
+	require.True(t, d.Recovering())
+	permit := Permit{Leaves: map[string]Leave{"ann": {d.Epoch, []cluster.Node{"a/3"}}}, Look: Look{Term: 1}}
+	f.do(permit)
+	require.True(t, f.MaySalvage(f.Desktop("ann"), both))
+	f.judge("a/2", Down)
+	require.False(t, f.MaySalvage(f.Desktop("ann"), first), "the operator gave up only one node")
+	f.judge("a/2", Up)
+	f.judge("a/3", Up)
+	require.False(t, f.MaySalvage(f.Desktop("ann"), both), "that node is back")
+
+	f.do(Assign{Name: "ann", Epoch: d.Epoch, Host: f.Member("a/1")})
+	f.join("a/1")
+	f.judge("a/3", Gone)
+	f.do(permit)
+	require.False(t, f.MaySalvage(f.Desktop("ann"), both), "this is another failover")
+}
+
+func TestANodeThatWasUpMeanwhileIsNotLost(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.judge("a/3", Down)
+	late := LoseSilentNode{"a/3", Look{f.Index, 1}}
+	f.judge("a/3", Up)
+	f.judge("a/3", Down)
+	require.ErrorIs(t, f.try(late), ErrOvertaken)
+	require.ErrorIs(t, f.try(LoseSilentSite{"b", Look{f.Index, 0}}), ErrOvertaken)
+	f.do(LoseSilentNode{"a/3", Look{f.Index, 1}})
+	require.True(t, f.LockedOut("a/3"))
 }

@@ -30,6 +30,7 @@ func (h Health) String() string { return Healths[min(h, Lost)] }
 type Node struct {
 	Incarnation cluster.Incarnation
 	Joined      uint64 // the index of the entry with which its present daemon joined
+	Returned    uint64 `cbor:",omitempty"` // the index of the entry with which that daemon was last up again
 	Daemon      uint64 // the random number of that daemon
 	Batch       uint64 // the last of that daemon's batches to be applied
 	Release     string `cbor:",omitempty"` // that it runs, for operators to read
@@ -130,6 +131,9 @@ func (t *txn) setHealth(node cluster.Node, health Health, since time.Time) {
 	n := t.Nodes[node]
 	if n.Health, n.Heard = health, since; health == Up {
 		n.Space = Space{} // what it last said may be why it was down
+		if t.Version >= GuardedSince {
+			n.Returned = t.Index
+		}
 	}
 	if t.Nodes[node] = n; health == Lost {
 		delete(t.Drains, node)

@@ -181,11 +181,10 @@ func (c Assign) apply(t *txn) error {
 		if !d.Recovering() || d.Epoch != c.Epoch || d.Unlistings != c.Unlistings || i < 0 || !t.Live(c.Host) {
 			return ErrStale
 		}
-		if d.Salvage {
-			d.Floor = store.Position{}
-		}
-		if d.Salvage && t.Version >= GuardedSince {
-			d.Salvaged = d.Epoch
+		if d.Salvage || d.Leave.Epoch == d.Epoch {
+			if d.Floor, d.Leave = (store.Position{}), (Leave{}); t.Guarded() {
+				d.Salvaged = d.Epoch
+			}
 		}
 		d.Host, d.Replicas[i], d.Term.Index, d.Salvage = c.Host, c.Host, t.Index, false
 		d.Shunned, d.Crowded = nil, !d.Stopped && !t.CanBoot(c.Host.Node, d)
@@ -194,7 +193,7 @@ func (c Assign) apply(t *txn) error {
 	})
 }
 
-// Salvage lets the failovers that are stuck use whatever disks can be read (X5).
+// Salvage is Permit for every failover, in a ledger that is not guarded yet.
 type Salvage struct{}
 
 func (Salvage) apply(t *txn) error { //nolint:unparam // Command needs the result

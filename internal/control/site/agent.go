@@ -124,7 +124,7 @@ type Agent struct {
 	space           ledger.Space // as last measured
 	standing        *standing
 	steadiness      steadiness
-	surveyed        map[cluster.Member]bool // the nodes heard from during a survey; otherwise nil
+	survey          *survey // nil unless one is under way
 
 	announceAlarm *loop.Alarm
 	stalls        stallQueue
@@ -257,7 +257,7 @@ func (a *Agent) sendSite(site cluster.Site, turn int, msg any) {
 // Receive takes one of Messages.
 func (a *Agent) Receive(from cluster.Member, msg any) {
 	local := from.Node.Site() == a.site()
-	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) {
+	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) && (!local || !a.givesWayTo(msg)) {
 		_, raft := msg.(consensus.Raft)
 		if _, lost := msg.(Lost); raft || !local && !lost {
 			a.Send(from.Node, Lost{})
@@ -271,11 +271,15 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		} else if a.joined != 0 {
 			a.quit(ErrLost)
 		}
+	case consensus.Outlived:
+		if local && a.member.Predates(msg) {
+			a.standing.outlived(from.Node)
+		}
 	case NotLost:
 		a.standing.answered(msg.Nonce)
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
 		if local {
-			a.survey(from)
+			a.survey.heard(from)
 			a.member.Receive(from.Node, msg)
 		}
 	default:

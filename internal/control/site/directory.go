@@ -43,6 +43,8 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case Located:
 		if s := a.searches[msg.Search]; s != nil {
 			s.answered(msg)
+		} else if e := a.tasks[msg.Name]; e != nil {
+			e.canvassed(from.Site(), msg)
 		}
 	case ListNames:
 		a.nameSync.asked(from, msg)

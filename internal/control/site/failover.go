@@ -80,6 +80,7 @@ func (e *task) assign() {
 	if len(answered) == 0 || awaited && e.now().Sub(f.began) < 3*taskRepeat {
 		return
 	}
+	heard := ledger.NodesOf(answered)
 	others := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return slices.Contains(rec.Shunned, m.Node) })
 	if len(others) > 0 && handoff.Quorum(rec.Replicas, others) {
 		answered = others
@@ -93,7 +94,7 @@ func (e *task) assign() {
 	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
 	})
-	if rec.Salvage || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
+	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings})
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // Messages are all that agents send to each other.
 var Messages = wire.NewUnion(map[byte]any{
-	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{},
+	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{}, 5: consensus.Outlived{},
 
 	10: replica.Probe{}, 11: replica.Probed{}, 12: replica.Append{}, 13: replica.Appended{},
 	14: replica.Broken{}, 15: replica.Fetch{}, 16: replica.Fetched{}, 17: replica.Busy{}, 18: replica.Ask{}, 19: replica.Told{},

@@ -16,6 +16,7 @@ type settlement struct {
 	due     clock.Time
 	hurried bool // this node polls even if it does not lead
 	noes    []cluster.Member
+	doubt   doubt
 }
 
 // settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
@@ -42,6 +43,8 @@ func (e *task) settle(leading bool) {
 			e.Send(r.Node, handoff.Poll{ID: id})
 		}
 		e.tally() // no vote will come if every replica is lost
+	case e.ledger.Stranded(e.record):
+		e.canvass()
 	default:
 		e.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}

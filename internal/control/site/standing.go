@@ -22,6 +22,9 @@ const (
 	// lostFile is in the data folder of a node that has heard that its site is lost.
 	lostFile = "lost"
 
+	// outlivedFile is in that of a node whose forced ledger has given way to the one from which it forked.
+	outlivedFile = "outlived"
+
 	// askAfter is how long a node must have been without a lease to ask. Declaring its site lost takes longer.
 	askAfter = 3 * time.Second
 
@@ -60,11 +63,13 @@ type standing struct {
 }
 
 func newStanding(a *Agent) (*standing, error) {
-	file := path.Join(a.cfg.Dir, lostFile)
-	if _, err := vfs.ReadFile(a.cfg.FS, file); err == nil {
-		return nil, fmt.Errorf("%w (%s says so)", ErrSiteLost, file)
-	} else if !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	for name, reason := range map[string]error{lostFile: ErrSiteLost, outlivedFile: ErrOutlived} {
+		file := path.Join(a.cfg.Dir, name)
+		if _, err := vfs.ReadFile(a.cfg.FS, file); err == nil {
+			return nil, fmt.Errorf("%w (%s says so)", reason, file)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
 	}
 	s := &standing{Agent: a, reports: map[cluster.Site]*report{}}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
@@ -142,14 +147,22 @@ func (s *standing) tell() {
 	}
 }
 
-// siteLost ends the node's desktops at once, and its daemon once no later one could start.
 func (s *standing) siteLost(by cluster.Site) {
+	s.retire(lostFile, ErrSiteLost, fmt.Sprintf("site %s said that site %s has been declared lost", by, s.site()))
+}
+
+func (s *standing) outlived(by cluster.Node) {
+	s.retire(outlivedFile, ErrOutlived, fmt.Sprintf("node %s said that the ledger from which this one was forced still has a quorum", by))
+}
+
+// retire ends the node's desktops at once, and its daemon once a file keeps any later one from starting.
+func (s *standing) retire(file string, reason error, news string) {
 	if s.lost {
 		return
 	}
 	s.lost = true
 	s.halt()
 	var err error
-	note := fmt.Appendf(nil, "Site %s said at %s that site %s has been declared lost.\n", by, s.cfg.Loop.Wall().UTC().Format(time.RFC3339), s.site())
-	s.cfg.Loop.Go(func() { err = vfs.WriteFile(s.cfg.LedgerFS, path.Join(s.cfg.Dir, lostFile), note) }, func() { s.quit(errors.Join(ErrSiteLost, err)) })
+	note := fmt.Appendf(nil, "At %s, %s.\n", s.cfg.Loop.Wall().UTC().Format(time.RFC3339), news)
+	s.cfg.Loop.Go(func() { err = vfs.WriteFile(s.cfg.LedgerFS, path.Join(s.cfg.Dir, file), note) }, func() { s.quit(errors.Join(reason, err)) })
 }

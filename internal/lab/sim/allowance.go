@@ -18,6 +18,7 @@ type trouble struct {
 	since, until time.Duration // of the last spell; faults less than a recovery apart are one spell
 	revocable    time.Duration // when the node last gave cause to revoke it
 	declaredLost bool
+	forked       bool // its ledger is not its site's
 }
 
 // afflict begins a fault at the node, and returns the function that ends it.

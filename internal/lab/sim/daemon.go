@@ -205,7 +205,9 @@ func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
 }
 
 func (d *daemon) changed(rec *ledger.Desktop) {
-	d.w.observe(d, rec)
+	if !d.trouble.forked {
+		d.w.observe(d, rec)
+	}
 	d.follow(rec)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // writeOff crashes nodes for good, as far as the checks go.
@@ -62,7 +63,7 @@ func TestDesktopThatMovedOnFromALostSiteDoesNotResumeAtItsSource(t *testing.T) {
 	play(t, func(s stage) {
 		s.movesOnUnheard()
 		for _, site := range []cluster.Site{"a", "c"} {
-			s.order(&order{site: site, command: ledger.LoseSite{Site: "b", Elsewhere: []ledger.Sighting{s.d.record.Sighting()}}})
+			s.order(&order{site: site, command: ledger.LoseSite{Site: "b"}})
 		}
 		s.keepsWriting(soon)
 		s.runsOn("c", 0)
@@ -102,13 +103,14 @@ func TestAttemptWhoseReplicasAreAllLostIsSettled(t *testing.T) {
 // recoverAt does what "site recover" does on a node.
 func (s stage) recoverAt(name cluster.Node) {
 	agent := s.node(name).daemon.agent
-	agent.Survey()
-	s.run(time.Second)
-	plan, err := agent.PlanRecovery()
-	require.NoError(s, err)
-	require.NotNil(s, plan)
-	agent.Recover(plan)
-	agent.EndSurvey()
+	done := false
+	agent.Survey(func(plan *site.Recovery, err error) {
+		require.NoError(s, err)
+		require.NotNil(s, plan)
+		agent.Recover(plan)
+		done = true
+	})
+	s.until("the survey ends", soon, func() bool { return done })
 }
 
 func TestRecoverEndsTheWaitForANodeThatMissedAPowerCut(t *testing.T) {
@@ -123,7 +125,7 @@ func TestRecoverEndsTheWaitForANodeThatMissedAPowerCut(t *testing.T) {
 
 		s.recoverAt("a/1")
 		s.run(soon)
-		s.order(&order{site: "a", command: ledger.Salvage{}})
+		s.permit("a/3")
 		s.failsOver("a")
 	})
 }

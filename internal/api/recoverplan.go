@@ -1,0 +1,109 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// A recovery is the plan of one call to recover the site.
+type recovery struct {
+	plan
+
+	// If the ledger is to be restarted: what other sites know of its desktops, and those that have left.
+	known sightings
+	left  []ledger.Sighting
+
+	// Otherwise: the desktops that are stuck, and how many failovers have any disk to go on with.
+	repairs   []repair
+	failovers int
+	look      ledger.Look
+	guarded   bool
+}
+
+// A repair frees a desktop's failover, or its disk from a rotten block.
+type repair struct {
+	desktop   *ledger.Desktop
+	statement string
+	risks     risks
+	without   []cluster.Node
+}
+
+func (s *server) planRepairs() (*recovery, error) {
+	p, found := &recovery{plan: plan{risks: risks{}}}, findings{}
+	err := s.read(func(state *ledger.State) {
+		p.look, p.guarded = s.Site.Agent.Look(), state.Guarded()
+		for _, d := range state.Desktops {
+			r := repair{desktop: d, risks: risks{}, without: silentAmong(state, d.Replicas)}
+			left := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
+			if slices.Sort(left); d.Recovering() && len(left) > 0 {
+				p.failovers++
+			}
+			switch stuck := d.Recovering() && s.Site.Agent.Unsettled(d.Name) > stuckAfter; {
+			case stuck && len(left) == 0:
+				found.add("no copy of the disk is on a node that is up, so these go on waiting", d.Name)
+				continue
+			case stuck:
+				r.statement = fmt.Sprintf("these boot from the newest disk on %s, and lose any acknowledged write that it lacks", enumerate(left))
+				r.risks.add(riskWrites, d.Spec.ID)
+			case d.Rotten() && !d.Recovering():
+				r.statement = fmt.Sprintf("block %d of these takes the newest version on another node that answers, or else the image's, and may lose acknowledged writes", d.Rot.Number)
+				r.risks.add("block", d.Rot.Number, d.Spec.ID)
+			default:
+				continue
+			}
+			for _, node := range r.without {
+				r.risks.add(riskDisk, node)
+			}
+			maps.Copy(p.risks, r.risks)
+			found.add(r.statement, d.Name)
+			p.repairs = append(p.repairs, r)
+		}
+	})
+	if p.consequences = found.sentences(); len(found) == 0 {
+		p.say("none: the ledger has a quorum, and no failover is stuck")
+	}
+	return p, err
+}
+
+// planRestart says what it does to restart the ledger.
+func planRestart(r *site.Recovery, known sightings) *recovery {
+	p, found := &recovery{plan: plan{risks: risks{}}, known: known}, findings{}
+	state, silent, residents := r.State, enumerate(r.Silent), 0
+	for _, d := range state.Desktops {
+		if seen, ok := known.departure(state, d); ok {
+			p.left = append(p.left, seen)
+			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there", seen.Site)), d.Name)
+			continue
+		}
+		if d.Presence == ledger.Resident {
+			residents++
+		}
+		found.addLoss(p.risks, state, d, loss{r.Silent, r.LockOut, func(m cluster.Member) bool { return r.Present[m] }})
+	}
+	p.risks.add("ledger")
+	for _, node := range r.Silent {
+		if p.risks.add(riskDisk, node); r.LockOut {
+			p.risks.add(riskNode, node)
+		}
+	}
+	p.say("the ledger goes on from the newest copy on %s (desktops at this site: %d)", enumerate(r.Survivors), residents)
+	p.say("changes that only %s recorded are lost: desktops that were lately created or moved here may be forgotten, and deleted ones may return", silent)
+	if r.LockOut {
+		p.say("%s are declared lost, for good; switch them off first, since if they are only cut off they go on running their desktops", silent)
+	} else {
+		p.say("%s may return later and follow this ledger", silent)
+	}
+	if len(r.Survivors) < 2 {
+		p.say("with one node left, no desktop can boot or write until another joins the site")
+	}
+	if len(known.unreachable) > 0 {
+		p.say("a desktop that lately moved to %s, which did not answer, may run here as well", enumerate(known.unreachable))
+	}
+	p.consequences = append(p.consequences, found.sentences()...)
+	return p
+}

@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A forced log forks from the one before, which other nodes may have taken further (X5). Raft would replace their entries,
+// since the forced term is higher. So the term says where the log forked, and every message and every file carries that:
+//
+//	| the first index that the fork lacks: 40 bits | elections since: 24 bits |
+const electionBits = 24
+
+// strandedAfter is for how long a member that cannot follow a forced log tries for a lease from its own.
+const strandedAfter = 3 * time.Second
+
+// ErrStranded ends a member that can neither follow its site's forced log nor go on with its own.
+var ErrStranded = errors.New("'site recover' has restarted the site's ledger without this node, which has entries that the new ledger lacks")
+
+// Outlived tells a member of a forced log that the log from which it forked still has a quorum.
+type Outlived struct{ Term uint64 }
+
+func forkOf(term uint64) uint64 { return term >> electionBits }
+
+// forcedTerm returns the first term of a log that is forced from this one.
+func (l *logImage) forcedTerm() uint64 {
+	_, last := l.last()
+	return max(last+1, forkOf(l.hard.GetTerm())+1) << electionBits
+}
+
+// outgrows reports whether a log has committed entries that a later fork, which has the given term, lacks.
+func outgrows(hard *pb.HardState, term uint64) bool {
+	return forkOf(term) > forkOf(hard.GetTerm()) && hard.GetCommit() >= forkOf(term)
+}
+
+// A rivalry is a spell in which a member hears of a forced log that it must not follow.
+type rivalry struct{ began, latest clock.Time }
+
+// shuns reports whether a node's term is of a forced log that this member must not follow: one that lacks entries
+// which it has committed, or any while its own has a quorum. If that lasts, one of the two must stop.
+func (m *Member) shuns(from cluster.Node, term uint64) bool {
+	hard, now := m.log.hard(), m.cfg.Loop.Now()
+	if forkOf(term) <= forkOf(hard.GetTerm()) || now >= m.leased && !outgrows(hard, term) {
+		return false
+	}
+	r := &m.rivalry
+	if r.began == 0 || now.Sub(r.latest) > strandedAfter {
+		r.began = now
+		m.cfg.Log.Warn("a node has a forced ledger that lacks what this one has recorded, and is not followed", "node", from)
+	}
+	switch r.latest = now; {
+	case m.leased.Add(-Lease) > r.began:
+		r.began = now
+		m.cfg.Send(from, Outlived{term})
+	case now.Sub(r.began) > strandedAfter && slices.Contains(m.log.export().voters(), raftID(from)):
+		m.cfg.Failed(fmt.Errorf("%w; its files are as they were: to have it follow %s, move its data folder aside and start it on an empty one", ErrStranded, from))
+	}
+	return true
+}
+
+// Predates reports whether a message may come from a log from which this member's was forced. One that a follower passes on has no term.
+func (m *Member) Predates(msg any) bool {
+	own := forkOf(m.log.hard().GetTerm())
+	switch msg := msg.(type) {
+	case Outlived:
+		return forkOf(msg.Term) == own && own != 0
+	case Raft:
+		decoded := new(pb.Message)
+		return proto.Unmarshal(msg.Data, decoded) == nil && forkOf(decoded.GetTerm()) < own
+	}
+	return false
+}
+
+// Term returns the Raft term. It changes whenever the site has been without a leader.
+func (m *Member) Term() uint64 { return m.log.hard().GetTerm() }
+
+func (s *storage) hard() *pb.HardState {
+	hard, _, _ := s.memory.InitialState()
+	return hard
+}

@@ -1,0 +1,53 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// A doubt is the question whether a desktop went on from a lost site, whose verdict will never come (R6).
+//
+// A site that has ever owned the desktop keeps a record of a later epoch than the attempt's. So one answer from each
+// is enough, however the desktop moves meanwhile, provided that the site could no longer get it from a lost one.
+type doubt struct {
+	view   uint64 // of the directory; a change begins the question again
+	search uint64
+	silent []cluster.Site
+	synced map[cluster.Site]clock.Time // since when the name sync is known to have heard from each
+}
+
+// canvass asks the sites that have yet to answer, and lets the desktop stay once all have.
+func (e *task) canvass() {
+	q, dir := &e.settlement.doubt, e.ledger.Directory
+	if q.search == 0 || q.view != dir.View {
+		others := slices.DeleteFunc(slices.Clone(dir.Sites), func(site cluster.Site) bool { return site == e.site() })
+		*q = doubt{view: dir.View, search: e.cfg.Rand.Uint64() | 1, silent: others, synced: map[cluster.Site]clock.Time{}}
+	}
+	for _, site := range q.silent {
+		if q.synced[site] == 0 && !slices.Contains(dir.Awaited, site) {
+			q.synced[site] = e.now()
+		}
+		e.sendSite(site, e.turn, Locate{Search: q.search, Seeker: e.cfg.Self.Node, Name: e.name})
+	}
+	if len(q.silent) == 0 {
+		e.propose(ledger.EndDoubt{Name: e.name, Epoch: e.record.Attempt.Epoch, View: q.view})
+	}
+}
+
+func (e *task) canvassed(by cluster.Site, l Located) {
+	q, a := &e.settlement.doubt, e.record.Attempt
+	if !e.ledger.Stranded(e.record) || l.Search != q.search || q.search == 0 {
+		return
+	}
+	// A site in protocol version 2 sends no view. Its part in the name sync says as much, once all its nodes' ledgers are that new.
+	settled := l.View == q.view && !l.Unsettled || l.View == 0 && q.synced[by] != 0 && e.now().Sub(q.synced[by]) > 2*consensus.Lease
+	if e.ledger.MovedOn(e.record, a.To.Site(), l.Sighting) {
+		e.propose(ledger.EndDoubt{Name: e.name, Epoch: a.Epoch, Seen: l.Sighting})
+	} else if settled {
+		q.silent = slices.DeleteFunc(q.silent, func(site cluster.Site) bool { return site == by })
+	}
+}

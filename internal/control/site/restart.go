@@ -1,0 +1,117 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	// A survey listens for surveySteps steps. It starts again after one that takes surveyGap, since the answers may be lying unread.
+	surveyStep  = 100 * time.Millisecond
+	surveySteps = 10
+	surveyGap   = 500 * time.Millisecond
+)
+
+var (
+	// ErrNoNeed refuses to restart a ledger that can do without.
+	ErrNoNeed = errors.New("its ledger needs no recovery")
+
+	// ErrOutlived is why the daemon of a node stops whose forced ledger has given way.
+	ErrOutlived = errors.New("'site recover' restarted the ledger on this node, but the site's other nodes have gone on with a quorum and a later one; " +
+		"this node's files are as they were: to have it follow them, move its data folder aside and start it on an empty one")
+)
+
+// A survey finds out which of the site's nodes are left.
+type survey struct {
+	*Agent
+	present map[cluster.Member]bool
+	stepped clock.Time
+	steps   int
+	done    func(*Recovery, error)
+}
+
+// Survey asks the site's other nodes for their ledgers, and calls done with a plan to go on with those that have just answered (X5).
+// The plan is nil if this node has a quorum. It holds only until done returns, which may pass it to Recover.
+func (a *Agent) Survey(done func(*Recovery, error)) {
+	if a.survey != nil {
+		done(nil, fmt.Errorf("the survey of site %s was %w", a.site(), ledger.ErrStale))
+		return
+	}
+	a.survey = &survey{Agent: a, done: done}
+	a.survey.step()
+}
+
+func (s *survey) heard(from cluster.Member) {
+	if s != nil {
+		s.present[from] = true
+	}
+}
+
+func (s *survey) step() {
+	if s.present == nil || s.now().Sub(s.stepped) > surveyGap {
+		s.present, s.steps = map[cluster.Member]bool{s.cfg.Self: true}, 0
+		s.member.Survey()
+	}
+	if s.stepped, s.steps = s.now(), s.steps+1; s.steps <= surveySteps && !s.Current() {
+		s.cfg.Loop.After(surveyStep, s.step)
+		return
+	}
+	s.survey = nil
+	s.done(s.plan())
+	s.member.EndSurvey()
+}
+
+// A Recovery is a plan to go on with the nodes that have answered a survey.
+type Recovery struct {
+	ledger.Restart
+	Survivors []cluster.Node
+
+	// Present holds the survivors in their present incarnations, which State may not know of yet.
+	Present map[cluster.Member]bool
+
+	// State is the newest ledger among the survivors. It is the plan's own copy.
+	State *ledger.State
+}
+
+func (s *survey) plan() (*Recovery, error) {
+	survivors, silentVoters, voters := s.member.Survivors()
+	switch holder := s.member.Leaseholder(); {
+	case s.Current():
+		return nil, nil //nolint:nilnil // as documented
+	case holder != "":
+		return nil, fmt.Errorf("%s is in touch with a majority of site %s, so %w", holder, s.site(), ErrNoNeed)
+	case silentVoters == 0 && !s.Bereft():
+		return nil, fmt.Errorf("every voter of site %s answers, so %w", s.site(), ErrNoNeed)
+	}
+	scratch := ledger.New(ledger.Config{Self: s.cfg.Self, Loop: s.cfg.Loop, Changed: func([]string) {}})
+	if err := s.member.Replay(scratch); err != nil {
+		return nil, err
+	}
+	silent := slices.DeleteFunc(s.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
+		return slices.Contains(survivors, n) || scratch.LockedOut(n)
+	})
+	return &Recovery{ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, survivors, s.present, scratch.State}, nil
+}
+
+// Recover carries out a plan. The site has a quorum again after an election.
+func (a *Agent) Recover(r *Recovery) {
+	r.State.Restart(r.Restart, a.cfg.Loop.Wall())
+	a.member.Force(r.State.Snapshot()())
+}
+
+// givesWayTo reports whether a message from a node that is locked out must be heard all the same. That is so if this node has forced
+// its ledger alone and is alone still: nothing can have been written under it, and the nodes that it gave up on may have a quorum.
+func (a *Agent) givesWayTo(msg any) bool {
+	for node, n := range a.ledger.Nodes {
+		if node != a.cfg.Self.Node && n.Health != ledger.Lost && n.Health != ledger.Absent {
+			return false
+		}
+	}
+	return a.member.Predates(msg)
+}

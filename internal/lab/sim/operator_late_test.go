@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// forkAlone has an operator force the ledger of a node that is cut off from a site which works on.
+func (s stage) forkAlone(name cluster.Node, away time.Duration) {
+	s.stormy = true
+	stale := s.node(name)
+	cut := stale.unplug()
+	s.run(away)
+	stale.trouble.declaredLost, stale.trouble.forked = true, true
+	s.recoverAt(name)
+	s.run(soon)
+	cut.heal()
+	s.until("the forced ledger gives way", 2*soon, func() bool { return stale.daemon.dead })
+	s.keepsWriting(2 * soon)
+	require.True(s, stale.holds(s.d))
+	stale.crash().heal()
+	require.Nil(s, stale.daemon, "a later daemon starts")
+	s.neverRebooted()
+}
+
+func TestAForcedLedgerLocksOutNoNodesThatHaveAQuorum(t *testing.T) {
+	play(t, func(s stage) { s.forkAlone("a/3", soon) })
+}
+
+// The stale node has never heard of a/4 and a/5, so its plan does not lock them out.
+func TestAForcedLedgerReplacesNoEntriesOfNodesThatItDidNotKnow(t *testing.T) {
+	playOn(t, large, *plays, func(s stage) {
+		s.stormy = true
+		stale := s.node("a/3")
+		cut := stale.unplug()
+		s.run(2 * s.failoverAfter)
+		stale.trouble.declaredLost, stale.trouble.forked = true, true
+		agent := stale.daemon.agent
+		agent.Survey(func(plan *site.Recovery, err error) {
+			require.NoError(s, err)
+			plan.Silent = []cluster.Node{"a/1", "a/2"}
+			agent.Recover(plan)
+		})
+		s.run(soon)
+		for _, known := range []string{"a/1", "a/2"} {
+			s.cut("a/3", known, bothWays)
+		}
+		cut.heal()
+		s.until("the forced ledger gives way", 2*soon, func() bool { return stale.daemon.dead })
+		s.keepsWriting(2 * soon)
+		s.neverRebooted()
+	})
+}
+
+func TestASurveyThatStoodStillBeginsAgain(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		down := []*fault{s.node("a/2").crashDaemon(), s.node("a/3").crashDaemon()}
+		s.run(soon)
+		ended := false
+		s.node("a/1").daemon.agent.Survey(func(plan *site.Recovery, _ error) {
+			require.Nil(s, plan, "nodes that are up would be locked out")
+			ended = true
+		})
+		s.run(s.between(0, 900*time.Millisecond))
+		pause := s.node("a/1").pauseDaemon()
+		for _, f := range down {
+			f.heal()
+		}
+		s.run(soon)
+		pause.heal()
+		s.until("the survey ends", soon, func() bool { return ended })
+	})
+}
+
+// permit lets the desktop's failover do without some nodes.
+func (s stage) permit(without ...cluster.Node) {
+	s.until("a node has a lease", soon, s.node("a/1").serving)
+	leave := ledger.Leave{Epoch: s.record("a/1").Epoch, Without: without}
+	s.command("a", ledger.Permit{Leaves: map[string]ledger.Leave{s.d.name: leave}, Look: s.node("a/1").daemon.agent.Look()})
+}
+
+// The last writes are on a/2 and a/3 alone. Then the site loses power, a/3 stays off, and a/2 is slow to read its disk.
+func TestRecoverAfterAPowerCutWaitsForASlowSurvivor(t *testing.T) {
+	play(t, func(s stage) {
+		s.tour("a/2")
+		s.stormy = true
+		behind := s.node("a/1").crash()
+		s.keepsWriting(soon)
+		s.node("a/3").crash()
+		s.node("a/2").crash().heal()
+		behind.heal()
+		s.run(soon)
+		s.recoverAt("a/1")
+		slow := lose[site.Reading](s, from("a/2"))
+		s.run(soon)
+		s.permit("a/3")
+		if s.leader("a").name != "a/2" { // which sends itself no messages
+			s.staysStopped(2 * soon)
+		}
+		slow.stop()
+		s.runsOn("a", 2*soon)
+	})
+}
+
+func TestALateOrderLosesNoNodeThatIsBack(t *testing.T) {
+	for name, alone := range map[string]bool{"and up": false, "and makes the quorum": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.stormy = true
+				third := s.node("a/3").crashDaemon()
+				s.run(soon)
+				second, agent := s.node("a/2").crashDaemon(), s.node("a/1").daemon.agent
+				var answer error
+				look := agent.Look()
+				s.run(time.Second) // a lease outlasts its leader
+				agent.Propose(ledger.LoseSilentNode{Node: "a/3", Look: look}, func(err error) { answer = err })
+				s.run(soon)
+				if third.heal(); !alone {
+					pause := s.node("a/1").pauseDaemon()
+					second.heal()
+					s.run(soon)
+					pause.heal()
+				}
+				s.run(soon)
+				require.ErrorIs(s, answer, ledger.ErrOvertaken)
+			})
+		})
+	}
+}
+
+func TestADesktopInDoubtStaysPausedWhileASiteIsSilent(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3, 3, 3}, failoverAfter: shortFailover}, 2**plays, func(s stage) {
+		s.movesOnUnheard()
+		s.faults = nil // the site stays off
+		silent := s.cut("a", "", bothWays)
+		for _, site := range []cluster.Site{"a", "c", "d"} {
+			s.command(site, ledger.LoseSite{Site: "b"})
+		}
+		s.keepsWriting(2 * soon)
+		require.NotNil(s, s.record("a/1").Attempt)
+
+		// It moves while the sites answer.
+		s.order(&order{site: "c", command: ledger.RequestMove{Name: s.d.name, ID: "further", To: "d"}})
+		s.run(s.between(0, time.Second))
+		silent.heal()
+		s.runsOn("d", 2*soon)
+		s.until("the source gives it up", 2*soon, func() bool { return s.record("a/1").Presence == ledger.Away })
+		s.tour("a")
+		s.neverRebooted()
+	})
+}
+
+func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		s.atStep(handoff.Ready{}, "b")
+		s.writeOff("b/1", "b/2", "b/3", "c/1", "c/2", "c/3")
+		s.faults = nil // the sites stay off
+		s.run(soon)
+		s.command("a", ledger.LoseSite{Site: "b"})
+		s.staysStopped(time.Minute)
+		s.command("a", ledger.LoseSite{Site: "c"})
+		s.runsOn("a/1", soon)
+		s.neverRebooted()
+	})
+}
