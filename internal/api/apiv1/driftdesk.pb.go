@@ -8815,6 +8815,7 @@ type GetRevisionRequest struct {
 	//	*GetRevisionRequest_DesktopName
 	//	*GetRevisionRequest_User
 	//	*GetRevisionRequest_Roster
+	//	*GetRevisionRequest_Recovery
 	Subject       isGetRevisionRequest_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8902,6 +8903,15 @@ func (x *GetRevisionRequest) GetRoster() bool {
 	return false
 }
 
+func (x *GetRevisionRequest) GetRecovery() bool {
+	if x != nil {
+		if x, ok := x.Subject.(*GetRevisionRequest_Recovery); ok {
+			return x.Recovery
+		}
+	}
+	return false
+}
+
 type isGetRevisionRequest_Subject interface {
 	isGetRevisionRequest_Subject()
 }
@@ -8931,6 +8941,11 @@ type GetRevisionRequest_Roster struct {
 	Roster bool `protobuf:"varint,5,opt,name=roster,proto3,oneof"`
 }
 
+type GetRevisionRequest_Recovery struct {
+	// For RecoverSite. It stands for the present plan, for a minute and only at the node that gave it.
+	Recovery bool `protobuf:"varint,6,opt,name=recovery,proto3,oneof"`
+}
+
 func (*GetRevisionRequest_Site) isGetRevisionRequest_Subject() {}
 
 func (*GetRevisionRequest_EverySite) isGetRevisionRequest_Subject() {}
@@ -8940,6 +8955,8 @@ func (*GetRevisionRequest_DesktopName) isGetRevisionRequest_Subject() {}
 func (*GetRevisionRequest_User) isGetRevisionRequest_Subject() {}
 
 func (*GetRevisionRequest_Roster) isGetRevisionRequest_Subject() {}
+
+func (*GetRevisionRequest_Recovery) isGetRevisionRequest_Subject() {}
 
 type GetRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -11522,7 +11539,9 @@ type DeclareLostRequest struct {
 	// A site, or a node as SITE/NAME.
 	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Without it, nothing changes and the response says what would.
-	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// For a node: its site's, from GetRevision. The order is refused if the node has been up since.
+	Seen          string `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11571,12 +11590,21 @@ func (x *DeclareLostRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *DeclareLostRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type DeclareLostResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Consequences     []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// For a site: every desktop that some other site knows to be there, by name.
-	Desktops      []*LostDesktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	Desktops []*LostDesktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	// What the order gives up, in no particular form, so that one plan can be compared with another.
+	Risks         []string `protobuf:"bytes,4,rep,name=risks,proto3" json:"risks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11628,6 +11656,13 @@ func (x *DeclareLostResponse) GetUnreachableSites() []string {
 func (x *DeclareLostResponse) GetDesktops() []*LostDesktop {
 	if x != nil {
 		return x.Desktops
+	}
+	return nil
+}
+
+func (x *DeclareLostResponse) GetRisks() []string {
+	if x != nil {
+		return x.Risks
 	}
 	return nil
 }
@@ -12431,7 +12466,9 @@ func (x *ListSightingsResponse) GetSightings() []*Sighting {
 type RecoverSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without it, nothing changes and the response says what would.
-	Confirm       bool `protobuf:"varint,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// From GetRevision. The order is refused if it would give up more than the plan that this stands for.
+	Seen          string `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12471,6 +12508,13 @@ func (x *RecoverSiteRequest) GetConfirm() bool {
 		return x.Confirm
 	}
 	return false
+}
+
+func (x *RecoverSiteRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
 }
 
 type RecoverSiteResponse struct {
@@ -13746,14 +13790,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
 	"\n" +
 	"SiteSilent\"\v\n" +
-	"\tOvertaken\"\xab\x01\n" +
+	"\tOvertaken\"\xc9\x01\n" +
 	"\x12GetRevisionRequest\x12\x14\n" +
 	"\x04site\x18\x01 \x01(\tH\x00R\x04site\x12\x1f\n" +
 	"\n" +
 	"every_site\x18\x02 \x01(\bH\x00R\teverySite\x12#\n" +
 	"\fdesktop_name\x18\x03 \x01(\tH\x00R\vdesktopName\x12\x14\n" +
 	"\x04user\x18\x04 \x01(\tH\x00R\x04user\x12\x18\n" +
-	"\x06roster\x18\x05 \x01(\bH\x00R\x06rosterB\t\n" +
+	"\x06roster\x18\x05 \x01(\bH\x00R\x06roster\x12\x1c\n" +
+	"\brecovery\x18\x06 \x01(\bH\x00R\brecoveryB\t\n" +
 	"\asubject\"1\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\"'\n" +
@@ -13932,14 +13977,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"F\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"Z\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\x9d\x01\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\tR\x04seen\"\xb3\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
-	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\"\xbc\x01\n" +
+	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xbc\x01\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -13997,9 +14044,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\".\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"B\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
-	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"9\n" +
+	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\tR\x04seen\"9\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences*x\n" +
 	"\vMemberState\x12\x1c\n" +
@@ -14698,6 +14746,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_DesktopName)(nil),
 		(*GetRevisionRequest_User)(nil),
 		(*GetRevisionRequest_Roster)(nil),
+		(*GetRevisionRequest_Recovery)(nil),
 	}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[128].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[130].OneofWrappers = []any{}
