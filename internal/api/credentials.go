@@ -34,8 +34,12 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
 		return nil, invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
 	}
+	given, err := givenAt(q)
+	if err != nil {
+		return nil, err
+	}
 	answer, err := atSigner(ctx, s, "", peer.IssueCredential, q, func(signer roster.Signer) (*apiv1.IssueCredentialResponse, error) {
-		token, c, err := signer.Issue(o, by)
+		token, c, err := signer.Issue(o, by, given)
 		if err != nil {
 			return nil, err
 		}

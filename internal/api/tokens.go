@@ -46,13 +46,15 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 			return nil, fmt.Errorf("desktop %s %w", d.GetName(), ledger.ErrTooManyTokens)
 		}
 	}
-	var answer *apiv1.IssueTokenResponse
+	answer := &apiv1.IssueTokenResponse{Token: new(apiv1.Token)}
 	var names []string
 	for _, d := range desktops {
+		if names = append(names, d.GetName()); q.GetPlan() {
+			continue
+		}
 		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName()}); err != nil {
 			return nil, err
 		}
-		names = append(names, d.GetName())
 	}
 	answer.Token.Desktops, answer.UnreachableSites = names, unreachable
 	return answer, nil

@@ -76,3 +76,13 @@ func TestAFlowThatCannotSendHoldsNothing(t *testing.T) {
 	fresh.Stall(false)
 	require.True(t, told(fresh, time.Second).Session)
 }
+
+func TestRoundsThatWaitedForTheLinkAreNotHopeless(t *testing.T) {
+	var f forecast
+	o := outlookOf(64*mib, 40*time.Millisecond)
+	for range 20 {
+		f.observe(o)
+		require.NoError(t, f.hopeless())
+		o.At, o.Queued = o.At.Add(30*time.Second), o.Queued+24*time.Second
+	}
+}

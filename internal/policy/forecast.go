@@ -26,6 +26,9 @@ type Outlook struct {
 	// Busy is what the last sprint really took to scan and encode, which is more on a crowded machine.
 	Busy time.Duration
 
+	// Queued is the time, since the session began, for which the move has had no part of the link.
+	Queued time.Duration
+
 	// Scan is how long it took to find what has changed. Every pause has one.
 	Scan time.Duration
 }
@@ -56,7 +59,9 @@ func (f *forecast) observe(o Outlook) {
 	took := o.At.Sub(f.At)
 	if !f.At.IsZero() && took > 0 {
 		f.dirtyRate = int64(float64(o.Bytes) / took.Seconds())
-		if f.rounds++; (o.Loaded || o.Early) && o.served() && f.served() {
+		if f.rounds++; o.Queued-f.Queued > took/4 { // what has changed meanwhile says nothing of what the link can do
+			f.least = max(f.least, o.Bytes)
+		} else if (o.Loaded || o.Early) && o.served() && f.served() {
 			f.stalled += min(took, 2*(OnLink(f.Bytes, o.Link.Capacity)+o.Path.RTT)) // any more was the receiver's, or a fault's
 		}
 	}

@@ -20,15 +20,22 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, so that every site need not be asked for them.
 func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, desktops []string) (config.Client, *apiv1.IssueTokenResponse, error) {
 	token, id := pki.NewUserToken(time.Now().Add(life))
-	if len(desktops) == 0 {
-		desktops = []string{""}
+	var plan, answer *apiv1.IssueTokenResponse
+	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
+		var err error
+		if plan, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true}); err != nil {
+			return config.Client{}, nil, err
+		}
+		desktops = plan.GetToken().GetDesktops()
 	}
-	var answer *apiv1.IssueTokenResponse
 	for _, name := range desktops {
 		var err error
 		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name}); err != nil {
 			return config.Client{}, nil, err
 		}
+	}
+	if plan != nil && answer != nil {
+		answer.Token.Desktops, answer.UnreachableSites = desktops, plan.GetUnreachableSites()
 	}
 	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer, nil
 }

@@ -68,6 +68,10 @@ func (c Accept) apply(t *txn) error {
 			a.History.Marks = nil
 			a.History.withoutRoutine()
 		}
+		a.History.Marks = maps.Clone(a.History.Marks)
+		for aspect, m := range a.History.Marks {
+			a.History.Marks[aspect] = t.keptMark(m)
+		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report = t.kept(m.Report)
 		}

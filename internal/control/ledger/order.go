@@ -53,6 +53,7 @@ type mark struct {
 	Digest   uint64    `cbor:"3,keyasint"`
 	Action   string    `cbor:"4,keyasint"`
 	Unseen   bool      `cbor:"5,keyasint,omitempty"` // its sender could not reach the site
+	Saw      uint64    `cbor:"6,keyasint,omitempty"` // its Seen.Revision, for a desktop
 }
 
 func (o Order) mark(revision uint64) mark {
@@ -66,9 +67,10 @@ func (o Order) digest() uint64 {
 // repeats reports whether the mark is of the same order, applied since the sender looked.
 func (o Order) repeats(m mark) bool { return m.Revision > o.Seen.Revision && m.Digest == o.digest() }
 
-// yields reports whether the mark was made since the sender looked. By the clock, the mark's sender must also have looked no earlier.
+// yields reports whether the mark was made since the sender looked. By the clock, the mark's sender must also have looked no earlier,
+// which needs no clock if it saw more.
 func (o Order) yields(m mark, byClock bool) bool {
-	return m.Revision > o.Seen.Revision && (!byClock || !m.Looked.Before(o.Seen.At))
+	return m.Revision > o.Seen.Revision && (!byClock || m.Saw > o.Seen.Revision || !m.Looked.Before(o.Seen.At))
 }
 
 func (m mark) refusal(subject string) error {
@@ -162,7 +164,9 @@ func (o Order) apply(t *txn) error {
 		return err
 	}
 	if changes != 0 && o.Seen != nil {
-		t.mark(d.Name, changes, o.mark(d.Revision()+1))
+		m := o.mark(d.Revision() + 1)
+		m.Saw = o.Seen.Revision
+		t.mark(d.Name, changes, t.keptMark(m))
 	}
 	return nil
 }
@@ -181,6 +185,14 @@ func (t *txn) obey(c Command, e Event) error {
 		t.Events = before
 	}
 	return err
+}
+
+// keptMark leaves out what some of the site's nodes would drop.
+func (t *txn) keptMark(m mark) mark {
+	if t.Version < GuardedSince {
+		m.Saw = 0
+	}
+	return m
 }
 
 // mark notes an order even if it found nothing to do, so that starting a desktop that runs cancels a stop that is still on its way.

@@ -165,6 +165,7 @@ func (m *migration) round() error {
 	t, ctx := m.transfer, m.transfer.session.Context()
 	t.sender.source.Hurry(t.loading)
 	m.want()
+	defer t.keepNeedTrue()()
 	t.sender.tracker.round(t.plan.lacking)
 	if err := t.sendRound(ctx, policy.Round{Short: m.policy.Short()}); err != nil {
 		return err
@@ -199,10 +200,11 @@ func (m *migration) observe() error {
 	if err != nil {
 		return err
 	}
+	queued := t.flow.Queued()
 	o := policy.Outlook{
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
 		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
-		Early:  !t.loading, Scan: m.scan,
+		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
 	}
 	o.Echo, o.Answered = t.session.Echo()
 	m.policy.Observe(o)

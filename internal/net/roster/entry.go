@@ -112,7 +112,7 @@ type revoked struct {
 	ID pki.CredentialID
 }
 
-func (f revoked) apply(v *View) { v.Revoked[f.ID] = true }
+func (f revoked) apply(v *View) { v.Revoked[f.ID], v.revokedAt[f.ID] = true, f.At }
 
 // An entryID is the start of an entry's SHA-256.
 type entryID [16]byte

@@ -23,7 +23,7 @@ type (
 	// pull asks for the entries that the sender lacks.
 	pull struct{ Have []entryID }
 
-	// news answers it. As a datagram, it tells a node that it has been removed.
+	// news answers it. As a datagram, it tells a node that it has been removed, or where its sender now is.
 	news struct{ Entries [][]byte }
 )
 
@@ -68,11 +68,27 @@ func (k *Keeper) anyOf(nodes []cluster.Node, count int) (picked []cluster.Node) 
 }
 
 func (k *Keeper) tell(v *View, nodes ...cluster.Node) {
+	whereabouts := v.whereabouts(k.self)
 	for _, node := range nodes {
 		if node != k.self {
+			if whereabouts != nil { // without which the other could not pull from this node
+				k.cfg.Send(node, whereabouts)
+			}
 			k.cfg.Send(node, messages.Append(nil, v.digest))
 		}
 	}
+}
+
+// whereabouts returns a datagram with the entry that last changed a node's addresses, or nil if none has.
+func (v *View) whereabouts(node cluster.Node) []byte {
+	if at := v.Members[node].Readdressed; !at.IsZero() {
+		for _, e := range v.entries {
+			if f, ok := e.fact.(readdressed); ok && f.Node == node && f.At.Equal(at) {
+				return messages.Append(nil, news{[][]byte{e.signed}})
+			}
+		}
+	}
+	return nil
 }
 
 // Receive takes a datagram from another node's Keeper. It does not wait.

@@ -114,3 +114,17 @@ func spread(t *testing.T, sites, each int) {
 }
 
 func TestNewsReachesASiteThatWasCutOff(t *testing.T) { spread(t, 10, 3) }
+
+func TestASignersOwnNewAddressReachesANodeThatCannotPullFromIt(t *testing.T) {
+	r := newRig(t, "a/1", "a/2")
+	quiet := slog.New(slog.DiscardHandler)
+	other := newKeeper(Config{Book: r.book(r.first), Identity: r.identities["a/2"], Log: quiet, Send: func(cluster.Node, []byte) {}})
+	other.ask = func(context.Context, cluster.Node, any) (any, error) { return nil, context.DeadlineExceeded }
+	s := r.signer("a/1")
+	require.NoError(t, s.Readdress(cluster.Contact{Node: "a/1", Address: "new:1", API: "new:2"}, "ana", s.Now()))
+
+	signer := newKeeper(Config{Book: s.book, Identity: r.identities["a/1"], Log: quiet, Send: func(_ cluster.Node, payload []byte) { other.Receive("a/1", payload) }})
+	signer.tell(signer.View(), "a/2")
+	require.NoError(t, other.lookInto(t.Context(), <-other.rumours))
+	require.Equal(t, "new:1", other.View().Members["a/1"].Address)
+}

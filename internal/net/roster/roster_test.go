@@ -170,7 +170,7 @@ func TestOnlyALiveAdminsTokenOpensAGateway(t *testing.T) {
 	second, viewer, unlisted := r.admin, r.admin, r.admin
 	second.Secret, viewer.Role, unlisted.Secret = "second", pki.Viewer, "guessed"
 	for _, o := range []pki.Operator{second, second, viewer} {
-		_, _, err := s.Issue(o, "ana")
+		_, _, err := s.Issue(o, "ana", s.Now())
 		require.NoError(t, err)
 	}
 	require.Len(t, s.book.View().Credentials, 3)
@@ -254,4 +254,17 @@ func FuzzBook(f *testing.F) {
 		require.NoError(t, b.load(wire.Append([]byte{format}, [][]byte{r.authority.Sign(data)})), "whatever is signed is kept")
 		k.Receive("a/2", data)
 	})
+}
+
+func TestALateIssueIsRefusedAfterARevocation(t *testing.T) {
+	r := newRig(t, "a/1")
+	s, second := r.signer("a/1"), r.admin
+	second.Secret = "second"
+	seen := s.Now()
+	_, err := s.Revoke(r.admin.Name, "", "bo", s.Now())
+	require.NoError(t, err)
+	_, _, err = s.Issue(second, "bo", seen)
+	require.ErrorIs(t, err, ErrChanged)
+	_, _, err = s.Issue(second, "bo", s.Now())
+	require.NoError(t, err)
 }

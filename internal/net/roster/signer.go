@@ -218,18 +218,21 @@ func (s Signer) Expel(node cluster.Node, by string) error {
 }
 
 // Issue lists a token for an operator, whose Secret must be set, and returns it.
-func (s Signer) Issue(o pki.Operator, by string) (token string, c Credential, err error) {
+// It refuses if any of the operator's tokens has been revoked since the time that was seen.
+func (s Signer) Issue(o pki.Operator, by string, seen time.Time) (token string, c Credential, err error) {
 	if token, err = s.authority.Token(o); err != nil {
 		return "", c, err
 	}
-	c = describe(o, stamp(by))
+	c = describe(o, s.book.View().stampAfterAll(by))
 	return token, c, s.change(func(v *View) ([]fact, error) {
 		if _, ok := v.Credentials[c.ID]; ok {
 			return nil, nil
 		}
 		var operators []string
 		for _, other := range v.Credentials {
-			operators = append(operators, other.Operator)
+			if operators = append(operators, other.Operator); other.Operator == o.Name && v.revokedAt[other.ID].After(seen) {
+				return nil, fmt.Errorf("operator %s %w, by a revocation: look again before you repeat the order", o.Name, ErrChanged)
+			}
 		}
 		if twin := cluster.Twin(o.Name, operators); twin != "" {
 			return nil, fmt.Errorf("the name %s %w: there is operator %s, in another letter case", o.Name, ErrTaken, twin)
@@ -246,7 +249,7 @@ func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen tim
 				continue
 			}
 			if ended = append(ended, c); !v.Revoked[c.ID] {
-				all = append(all, revoked{stamp(by), c.ID})
+				all = append(all, revoked{v.stampAfterAll(by), c.ID})
 			}
 		}
 		if len(ended) == 0 {

@@ -35,6 +35,7 @@ type View struct {
 	Removals    map[cluster.Node]Stamp
 	Credentials map[pki.CredentialID]Credential
 	Revoked     map[pki.CredentialID]bool
+	revokedAt   map[pki.CredentialID]time.Time
 
 	// Stale is closed once the book has a newer view.
 	Stale chan struct{}
@@ -57,7 +58,8 @@ func newView(entries map[entryID]entry) *View {
 	v := &View{
 		Members: map[cluster.Node]Member{}, Removals: map[cluster.Node]Stamp{},
 		Credentials: map[pki.CredentialID]Credential{}, Revoked: map[pki.CredentialID]bool{}, Stale: make(chan struct{}),
-		entries: entries, digest: digest{Count: len(entries)}, founders: map[cluster.Site][]cluster.Node{},
+		revokedAt: map[pki.CredentialID]time.Time{},
+		entries:   entries, digest: digest{Count: len(entries)}, founders: map[cluster.Site][]cluster.Node{},
 	}
 	var known []entry
 	for id, e := range entries {
