@@ -1427,7 +1427,9 @@ type IssueCredentialRequest struct {
 	Role     string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Expires  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
 	// 26 to 64 random letters. A call that is repeated with the same ones makes no second credential.
-	Secret        string `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret string `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The roster's revision.
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *IssueCredentialRequest) GetExpires() *timestamppb.Timestamp {
 func (x *IssueCredentialRequest) GetSecret() string {
 	if x != nil {
 		return x.Secret
+	}
+	return ""
+}
+
+func (x *IssueCredentialRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
 	}
 	return ""
 }
@@ -10914,6 +10923,8 @@ type IssueTokenRequest struct {
 	TokenId string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// One desktop. Empty means all the user's.
 	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// With no name: issue nothing, and only answer with the desktops, to each of which the caller then sends a bound order.
+	Plan bool `protobuf:"varint,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Only with a name.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -10969,6 +10980,13 @@ func (x *IssueTokenRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *IssueTokenRequest) GetPlan() bool {
+	if x != nil {
+		return x.Plan
+	}
+	return false
 }
 
 func (x *IssueTokenRequest) GetSeen() string {
@@ -13153,12 +13171,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.driftdesk.v1.TokenStateR\x05state\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x1b\n" +
 	"\tissued_by\x18\x06 \x01(\tR\bissuedBy\x124\n" +
-	"\aexpires\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\x96\x01\n" +
+	"\aexpires\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\xaa\x01\n" +
 	"\x16IssueCredentialRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x124\n" +
 	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
-	"\x06secret\x18\x04 \x01(\tR\x06secret\"\x87\x01\n" +
+	"\x06secret\x18\x04 \x01(\tR\x06secret\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x87\x01\n" +
 	"\x17IssueCredentialResponse\x128\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x18.driftdesk.v1.CredentialR\n" +
@@ -13937,11 +13956,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"j\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"~\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04plan\x18\x04 \x01(\bR\x04plan\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x8a\x01\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
