@@ -22,7 +22,7 @@ func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
 	var nodes outbound.Nodes
 	var listed time.Time
 	return outbound.Serve(ctx, listener, outbound.Config{
-		Allow: n.cfg.GuestAllow, NameServer: n.cfg.GuestDNS, Log: n.log, Dial: new(net.Dialer).DialContext,
+		Allow: n.cfg.GuestAllow, NameServer: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
 		Uplink: n.mail.link.AdmitOutside,
 		Find: func(id string) (outbound.Guest, bool) {
 			m := n.machines.Find(id)

@@ -73,7 +73,7 @@ func (h *driver) tellRoute() <-chan struct{} {
 }
 
 func (h *driver) locate(place gateway.Place) {
-	if place.Epoch < h.place.Epoch {
+	if place.Epoch < h.place.Epoch && place.Reboots <= h.place.Reboots {
 		return
 	}
 	was := h.place
@@ -88,6 +88,7 @@ func (h *driver) locate(place gateway.Place) {
 
 func (h *driver) tick(ctx context.Context) {
 	h.listen(ctx)
+	h.policy.Know(h.gateway.Sites())
 	orders := h.policy.Tick()
 	for _, site := range orders.Probe {
 		h.tasks.Go(func() { h.probe(ctx, site) })

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,7 +37,7 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 		}
 		joined.Go(func() {
 			defer local.Close()
-			if err := s.join(ctx, local, service); err != nil && ctx.Err() == nil && s.Err() == nil {
+			if err := s.join(ctx, arm(local), service); err != nil && ctx.Err() == nil && s.Err() == nil {
 				s.notify(Event{Kind: Dropped, Err: err})
 			}
 		})
@@ -44,37 +45,48 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 }
 
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
-func (s *Session) join(ctx context.Context, local net.Conn, service string) error {
+// Either side sees the end of its data only if the other has ended that. Any other end is a reset, where the side has one.
+func (s *Session) join(ctx context.Context, local armed, service string) error {
 	remote, err := s.Dial(ctx, service)
 	if err != nil {
-		reset(local)
 		return err
 	}
 	defer remote.Close()
-	defer context.AfterFunc(ctx, func() {
-		reset(local)
+	port, isPort := remote.(interface{ Reset() })
+	abort := func() {
+		if local.Close(); isPort {
+			port.Reset()
+		}
 		remote.Close()
-	})()
+	}
+	defer context.AfterFunc(ctx, abort)()
 
 	var sending sync.WaitGroup
-	defer sending.Wait()
+	var unsent error
+	answered := make(chan struct{})
 	sending.Go(func() {
-		switch err := relay(remote, local); {
-		case err == nil:
+		switch unsent = relay(remote, local); {
+		case unsent == nil:
 			closeWrite(remote)
-		case isLocal(err):
-			remote.Close()
-		default: // closing a socket with input unread would destroy the service's last words
+		case isLocal(unsent):
+			abort()
+		case !isPort: // closing a socket with input unread would destroy the service's last words
 			_, _ = io.Copy(io.Discard, local)
+		default:
+			<-answered
+			local.rearm()
+			abort()
 		}
 	})
-	if err = relay(local, remote); err == nil {
-		closeWrite(local)
+	if err = relay(local, remote); err != nil {
+		abort()
+	} else if local.complete(); !isPort { // a service cannot close just its own half
 		_ = local.SetReadDeadline(time.Now().Add(lastWordsWithin)) // fails only if it is closed already
-		return nil
 	}
-	reset(local)
-	remote.Close()
+	close(answered)
+	if sending.Wait(); isPort {
+		err = cmp.Or(err, unsent)
+	}
 	if isLocal(err) || errors.Is(err, net.ErrClosed) {
 		return nil
 	}
@@ -93,12 +105,4 @@ func closeWrite(conn net.Conn) {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite() // the other direction meets any failure too
 	}
-}
-
-// reset closes a connection so that its other end sees an error, and cannot take what it has read for the whole.
-func reset(conn net.Conn) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // fails only if it is closed already
-	}
-	conn.Close()
 }

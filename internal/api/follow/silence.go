@@ -52,7 +52,11 @@ func (h *driver) listen(ctx context.Context) {
 }
 
 func (h *driver) inquire(ctx context.Context) {
+	heard, _ := h.gateway.Place() // before the call, so that no move can make the answer seem old
 	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
+	if d := found.GetDesktop(); d.GetState() == apiv1.DesktopState_DESKTOP_STATE_RUNNING && d.GetEpoch() < uint64(heard.Epoch) {
+		h.gateway.WentBack(heard)
+	}
 	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeNotFound {
 		h.refusal.Store(&err)
 		h.gateway.Close()

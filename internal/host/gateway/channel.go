@@ -167,11 +167,13 @@ func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 func (g *Gateway) sweep() {
 	var live []*clientChannel
 	g.mu.Lock()
+	clear(g.opened)
 	for id, l := range g.channels {
 		if time.Since(l.heard) > channelTimeout {
 			delete(g.channels, id)
 		} else if l.stage == open {
 			live = append(live, l)
+			g.count(l)
 		}
 	}
 	g.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -152,4 +153,31 @@ func TestWaitsEndWithTheirDeadlineTheirContextOrAClose(t *testing.T) {
 		require.NoError(t, interrupt())
 		<-ended
 	}
+}
+
+// relisting lists other gateways once they are set.
+type relisting struct {
+	apiv1.DriftdeskServiceClient
+	now *atomic.Pointer[listing]
+}
+
+func (l relisting) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest) (*apiv1.ListGatewaysResponse, error) {
+	return l.now.Load().ListGateways(ctx, q)
+}
+
+func TestAClientLearnsOfGatewaysThatHaveJoined(t *testing.T) {
+	r := newRig(t, spare)
+	r.sink()
+	api := relisting{now: new(atomic.Pointer[listing])}
+	only := func(node cluster.Node) {
+		key := r.nodes[node].cfg.Identity.DatagramKey()
+		api.now.Store(&listing{gateways: []*apiv1.Gateway{{Node: string(node), Address: r.nodes[node].cfg.Socket.LocalAddr().String(), Key: key[:]}}})
+	}
+	only(entry)
+	r.cutOff.Store(entry, true)
+	c, err := client.Open(t.Context(), client.Config{Desktop: "alice", Token: "good", API: api})
+	require.NoError(t, err)
+	defer c.Close()
+	only(spare)
+	require.Eventually(t, func() bool { return c.Gateway() == spare }, patience, 10*time.Millisecond)
 }

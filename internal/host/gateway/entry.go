@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/net/udp"
@@ -135,6 +136,7 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	}
 	if l.stage = unproven; err == nil {
 		l.stage, l.token, l.host, l.heard = open, id, host, time.Now()
+		g.count(l)
 	}
 	desktop := l.desktop
 	g.mu.Unlock()
@@ -145,4 +147,19 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	case !errors.Is(err, ErrUndecided):
 		g.cut(l.ID, desktop, access.Refusal(err))
 	}
+}
+
+// eachPass is how many channels a token may have open to one desktop at a gateway. A desktop takes far fewer clients.
+const eachPass = 64
+
+// count notes a channel that has opened, and forgets its user's stalest if there are too many. The lock is held.
+func (g *Gateway) count(l *clientChannel) {
+	key := pass{l.desktop, l.token}
+	own := append(g.opened[key], l)
+	if len(own) > eachPass {
+		stalest := slices.MinFunc(own, func(a, b *clientChannel) int { return a.heard.Compare(b.heard) })
+		delete(g.channels, stalest.ID)
+		own = slices.DeleteFunc(own, func(l *clientChannel) bool { return l == stalest })
+	}
+	g.opened[key] = own
 }

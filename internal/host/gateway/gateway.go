@@ -72,7 +72,8 @@ type Gateway struct {
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
-	newest    [maxUnproven]access.ID // the latest channels to be made, in a ring
+	opened    map[pass][]*clientChannel // those that are open, and any that have ended since the last sweep
+	newest    [maxUnproven]access.ID    // the latest channels to be made, in a ring
 	made      int
 	entered   int // channels whose token is being checked
 	enteredBy map[netip.Addr]int
@@ -94,7 +95,7 @@ func Listen(address string) (*net.UDPConn, error) {
 // New returns a Gateway, which serves as a host at once and takes clients while it runs.
 func New(cfg Config) *Gateway {
 	return &Gateway{
-		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
+		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, opened: map[pass][]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
 		budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
 	}
 }

@@ -203,3 +203,15 @@ func FuzzRelay(f *testing.F) {
 		}
 	})
 }
+
+func TestOneUsersChannelsAreBounded(t *testing.T) {
+	r := newRig(t)
+	first, g := r.user(), r.nodes[entry]
+	for range eachPass {
+		r.user()
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	require.LessOrEqual(t, len(g.channels), eachPass)
+	require.NotContains(t, g.channels, first.channel.ID)
+}

@@ -149,6 +149,8 @@ func (s server) destination(ctx context.Context, to netip.AddrPort) (netip.AddrP
 	const dnsPort = 53
 	switch {
 	case to != netip.AddrPortFrom(guestnet.NameServer, dnsPort):
+	case len(s.Allow) == 0: // or its queries would carry data out
+		return to, errNotListed
 	case s.NameServer.IsValid():
 		return s.NameServer.AddrPort, nil
 	default:

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -98,6 +99,12 @@ func (s *Stack) Dial(ctx context.Context, port uint16) (*Conn, error) {
 	if err != nil {
 		return nil, errors.New(err.String())
 	}
+	// A guest that has restarted itself answers a probe with a reset. The probes outlast the five minutes for which a session may be silent.
+	const probeAfter, probeEvery, probes = 15 * time.Second, 15 * time.Second, 24
+	endpoint.SocketOptions().SetKeepAlive(true)
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(probeAfter))) // which every TCP endpoint takes
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(probeEvery)))
+	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, probes)
 	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
 	events.EventRegister(&entry)
 	defer events.EventUnregister(&entry)

@@ -77,6 +77,13 @@ func New(sites []cluster.Site, gateway, desktop cluster.Site, random *rand.Rand)
 	return p
 }
 
+// Know adds the sites that have joined the cluster.
+func (p *Policy) Know(sites []cluster.Site) {
+	for _, name := range sites {
+		p.site(name)
+	}
+}
+
 // Stay ends all moves and hints. Gateways are chosen as before.
 func (p *Policy) Stay() { p.staying = true }
 

@@ -70,7 +70,7 @@ type Route struct {
 // A Client carries any number of connections to one desktop. It is safe for concurrent use.
 type Client struct {
 	cfg      Config
-	gateways map[cluster.Site][]*apiv1.Gateway
+	gateways atomic.Pointer[directory]
 	life     context.Context
 	end      context.CancelCauseFunc
 	workers  sync.WaitGroup
@@ -100,18 +100,14 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = resolve.System.Dial
 	}
-	listed, err := cfg.API.ListGateways(ctx, &apiv1.ListGatewaysRequest{Name: cfg.Desktop})
-	if err != nil {
-		return nil, err
-	}
 	c := &Client{
-		cfg: cfg, gateways: map[cluster.Site][]*apiv1.Gateway{}, timer: time.NewTimer(0),
+		cfg: cfg, timer: time.NewTimer(0),
 		session: session.NewClient(clock.Now(), rand.Uint64()), moved: make(chan struct{}), rerouted: make(chan struct{}),
 	}
-	for _, g := range listed.GetGateways() {
-		site := cluster.Node(g.GetNode()).Site()
-		c.gateways[site] = append(c.gateways[site], g)
-		resolve.System.Learn(g.GetAddress()) // so that it can take over while the name server is away
+	c.gateways.Store(&directory{})
+	err := c.list(ctx)
+	if err != nil {
+		return nil, err
 	}
 	c.life, c.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	site := cfg.Site
@@ -126,6 +122,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c.workers.Go(c.keepTime)
+	c.workers.Go(c.keepListed)
 	return c, nil
 }
 
@@ -180,7 +177,7 @@ func (c *Client) hear(l *gatewayChannel, m access.Message) {
 		if m.Name != "" { // the host's; the gateway's own advice has none
 			l.heardDesktop()
 		}
-		if c.session.Receive(clock.Now(), m.Body); c.session.Epoch() > c.place.Epoch {
+		if c.session.Receive(clock.Now(), m.Body); c.session.Epoch() > c.place.Epoch || c.session.Epoch() != 0 && c.session.Reboots() > c.place.Reboots {
 			close(c.moved)
 			c.host, c.tryHost = cluster.Node(m.Name), 0
 			c.place, c.moved = Place{c.host.Site(), c.session.Epoch(), c.session.Reboots()}, make(chan struct{})
@@ -216,6 +213,16 @@ func (c *Client) Place() (Place, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.place, c.moved
+}
+
+// WentBack says that the desktop has been found to run in an earlier epoch than that of a Place, and not for having been asked too early.
+// Unless it has been heard elsewhere since, its connections fail.
+func (c *Client) WentBack(from Place) {
+	c.do(func() {
+		if c.place == from && c.session.Epoch() == from.Epoch {
+			c.session.Rewind(clock.Now())
+		}
+	})
 }
 
 // RoundTrip returns the smoothed round trip to the desktop, or zero if the path is new.

@@ -28,7 +28,7 @@ const (
 )
 
 // Sites returns every site, sorted.
-func (c *Client) Sites() []cluster.Site { return slices.Sorted(maps.Keys(c.gateways)) }
+func (c *Client) Sites() []cluster.Site { return slices.Sorted(maps.Keys(*c.gateways.Load())) }
 
 // Probe measures one round trip to any of a site's gateways. It fails if none answers within a few seconds.
 func (c *Client) Probe(ctx context.Context, site cluster.Site) (time.Duration, error) {
@@ -79,7 +79,7 @@ func (c *Client) Use(ctx context.Context, site cluster.Site) error {
 
 // lineUp returns a site's gateways in random order, but for any that is named to go first or last.
 func (c *Client) lineUp(site cluster.Site, first, last cluster.Node) ([]*apiv1.Gateway, error) {
-	gateways := slices.Clone(c.gateways[site])
+	gateways := slices.Clone((*c.gateways.Load())[site])
 	if len(gateways) == 0 {
 		return nil, fmt.Errorf("the cluster has no site named %.80q", site)
 	}

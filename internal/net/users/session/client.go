@@ -76,6 +76,12 @@ func (c *Client) Dial(service string, changed func()) *Pipe {
 	return p
 }
 
+// Rewind tells the client that the desktop has lost what it did in the latest epoch that was heard. That counts as a reboot.
+func (c *Client) Rewind(now clock.Time) {
+	c.header.epoch, c.boot, c.reboots = 0, 0, c.reboots+1
+	c.renew(now, ErrWentBack)
+}
+
 // Reroute tells the client that its packets now take another way.
 func (c *Client) Reroute(now clock.Time) {
 	c.stream.Restart(now)
@@ -89,6 +95,10 @@ func (c *Client) Receive(now clock.Time, packet []byte) {
 		return
 	}
 	if h.epoch > c.header.epoch {
+		if h.purpose == carry && h.boot == c.header.boot && h.serial == c.header.serial && body.Acked < c.state.Acked { // no move forgets input
+			c.Rewind(now)
+			return
+		}
 		c.header.epoch = h.epoch
 		c.stream.Restart(now)
 	}
@@ -177,7 +187,7 @@ func (c *Client) Epoch() cluster.Epoch { return c.header.epoch }
 // Heard returns when the desktop last answered, which a running one does every second, or else when the Client was made.
 func (c *Client) Heard() clock.Time { return c.heard }
 
-// Reboots returns how many times the desktop has been found to have rebooted. Each comes with a higher epoch.
+// Reboots returns how many times the desktop has been found to have rebooted. Each but a Rewind comes with a higher epoch.
 func (c *Client) Reboots() int { return c.reboots }
 
 // RoundTrip returns the smoothed round trip to the desktop, or zero if the path is new.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -31,4 +32,19 @@ func TestLateAdviceForTheFirstPacketIsNoReboot(t *testing.T) {
 	c.Receive(r.now, Advise(first.append(nil), 1<<20))
 	_, err := available(p)
 	require.NoError(t, err)
+}
+
+func TestADesktopThatHasForgottenInputEndsItsConnections(t *testing.T) {
+	r := newRig(t, 1, 2<<20)
+	c := r.client()
+	p := r.mustDial(c, "echo")
+	pausePoint := bytes.Clone(r.desktop.memory)
+	r.move()
+	r.write(p, []byte("only the lost site has this"))
+	r.run(time.Second)
+	r.start(pausePoint)
+	r.run(5 * time.Second)
+	_, err := r.drain(p)
+	require.ErrorIs(t, err, ErrWentBack)
+	r.mustDial(c, "echo")
 }

@@ -37,6 +37,7 @@ const (
 var (
 	ErrRebooted  = errors.New("the desktop has rebooted")
 	ErrForgotten = errors.New("the desktop and the client were out of touch for too long")
+	ErrWentBack  = errors.New("the desktop has resumed from an earlier moment, since the site where it ran is lost")
 	ErrNoService = errors.New("the desktop has no such service")
 	ErrFull      = errors.New("the desktop has no room for another connection")
 	ErrProtocol  = errors.New("the other end broke the protocol")

@@ -1,0 +1,113 @@
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// An armed connection gives its local client an error when it is closed, even by the death of this process.
+type armed interface {
+	net.Conn
+
+	// complete tells the client that it has the whole answer, and makes a close a plain one.
+	complete()
+
+	// rearm undoes the latter.
+	rearm()
+}
+
+func arm(conn net.Conn) armed {
+	if socket, ok := conn.(*net.UnixConn); ok {
+		c := &armedUnix{UnixConn: socket}
+		c.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0) })
+		return c
+	}
+	c := armedTCP{conn}
+	c.rearm()
+	return c
+}
+
+type armedTCP struct{ net.Conn }
+
+func (c armedTCP) linger(seconds int) {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(seconds) // fails only if it is closed already
+	}
+}
+
+func (c armedTCP) rearm() { c.linger(0) }
+
+func (c armedTCP) complete() {
+	c.linger(-1)
+	closeWrite(c.Conn)
+}
+
+// An armedUnix only peeks at the client's latest byte, since Linux resets a unix socket only if that is closed with input unread.
+// So it can do nothing for a client that has sent nothing.
+type armedUnix struct {
+	*net.UnixConn
+
+	mu    sync.Mutex // guards the rest
+	held  int        // bytes that Read has returned, and that are still in the socket
+	whole bool
+}
+
+// control does nothing once the socket is closed.
+func (c *armedUnix) control(f func(fd int)) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
+
+func (c *armedUnix) Read(p []byte) (n int, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var failure error
+	err = raw.Read(func(fd uintptr) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if n, _, failure = unix.Recvfrom(int(fd), p, unix.MSG_PEEK); n > 0 {
+			c.held += n
+			c.drop(int(fd))
+		}
+		return !errors.Is(failure, unix.EAGAIN)
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return 0, &net.OpError{Op: "read", Net: "unix", Err: err}
+	} else if n == 0 {
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// drop takes from the socket what need not be held.
+func (c *armedUnix) drop(fd int) {
+	surplus := c.held
+	if !c.whole {
+		surplus--
+	}
+	if surplus > 0 {
+		n, _ := unix.Read(fd, make([]byte, surplus)) // they are there, and any that stay go the next time
+		c.held -= max(n, 0)
+	}
+}
+
+func (c *armedUnix) complete() {
+	c.control(func(fd int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.whole = true
+		c.drop(fd)
+	})
+	closeWrite(c.UnixConn)
+}
+
+// rearm has nothing to do: the client's next write fails.
+func (*armedUnix) rearm() {}

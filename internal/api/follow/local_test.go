@@ -1,0 +1,59 @@
+package follow
+
+import (
+	"io"
+	"net"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+)
+
+// endOf returns what a client sees at the end of an answer, once it has sent the requests. A bare Close is what the kernel does for a process that dies.
+func endOf(t *testing.T, network string, whole bool, requests ...string) error {
+	address := map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")}[network]
+	listener, err := net.Listen(network, address)
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial(network, listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	local := arm(accepted)
+	for _, request := range requests {
+		go func() { _, _ = io.WriteString(client, request) }()
+		got := make([]byte, len(request))
+		_, err = io.ReadFull(local, got)
+		require.NoError(t, err)
+		require.Equal(t, request, string(got))
+	}
+	_, err = io.WriteString(local, "answer")
+	require.NoError(t, err)
+	if whole {
+		local.complete()
+	}
+	accepted.Close()
+	answer, err := io.ReadAll(client)
+	if err == nil {
+		require.Equal(t, "answer", string(answer))
+	}
+	return err
+}
+
+func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
+	requests := []string{"a", "second", string(make([]byte, 1<<20)), "z"}
+	for _, network := range []string{"tcp", "unix"} {
+		require.NoError(t, endOf(t, network, true, requests...), network)
+		require.ErrorIs(t, endOf(t, network, false, requests...), syscall.ECONNRESET, network)
+	}
+	require.ErrorIs(t, endOf(t, "tcp", false), syscall.ECONNRESET)
+}
+
+func TestAUnixClientThatHasSentNothingIsReset(t *testing.T) {
+	err := endOf(t, "unix", false)
+	openbug.Shows(t, "unix-socket-never-reset", func(t openbug.T) { require.ErrorIs(t, err, syscall.ECONNRESET) })
+}
