@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"strings"
 )
 
 // Build writes a raw disk image, whose /bin also has the given programs of this machine.
 // It runs build.sh from the source tree, which says what must be installed.
 func Build(ctx context.Context, image string, programs ...string) error {
-	_, source, _, _ := runtime.Caller(0)
-	script := filepath.Join(filepath.Dir(source), "build.sh")
+	source, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", "github.com/driftdesk/driftdesk/internal/lab/smallguest").Output()
+	if err != nil {
+		return fmt.Errorf("find the small guest's source: %w", err)
+	}
+	script := filepath.Join(strings.TrimSpace(string(source)), "build.sh")
 	if output, err := exec.CommandContext(ctx, script, append([]string{image}, programs...)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("build the small guest: %w: %s", err, output)
 	}
