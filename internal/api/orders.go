@@ -22,13 +22,6 @@ func (s *server) order(ctx context.Context, c ledger.Command, subject string) le
 	return ledger.Order{Command: c, Event: e}
 }
 
-// note records a change that is not the ledger's. It does not wait, since such a change needs no quorum: the event
-// is recorded once the site has one, unless this daemon ends first.
-func (s *server) note(ctx context.Context, action, subject, detail string) {
-	e := ledger.Event{By: ledger.Actor{Name: callerOf(ctx).Name}, Action: action, Subject: subject, Detail: detail}
-	s.Site.Do(func() { s.Site.Agent.Propose(ledger.Order{Command: ledger.Barrier{}, Event: e}, nil) })
-}
-
 var camelWord = regexp.MustCompile(`[A-Z][^A-Z]*`)
 
 // describeOrder names any command. The ledger takes two orders with the same words for repeats.

@@ -51,6 +51,9 @@ type Config struct {
 	Guests     map[string]guest.Driver
 	Log        *slog.Logger
 
+	// Notes is a folder for the events that the ledger has yet to record.
+	Notes string
+
 	// BesideOlder reports whether some node of the cluster runs the release before.
 	BesideOlder func(context.Context) bool
 
@@ -109,6 +112,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), resolve.System.Dial)}
 	defer s.peers.Close()
+	s.recordNotes()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(tunnel.Handler(handler)))))
 

@@ -20,6 +20,8 @@ import (
 // One machine cannot hold a process for each of a city's desktops. So while ShareVariable is in a daemon's
 // environment, its stand-ins of at most MaxShared bytes live in one process, which runs until it is killed.
 // Each still has its own lease, memory and disk. The lab sets it.
+// It is off otherwise, since one crash then ends them all. Set it only to play thousands of tiny desktops on one machine.
+// journal/lab-cost.md has what the lab's processes cost, and no figure for this gain alone.
 const (
 	ShareVariable = "DRIFTDESK_SHARE"
 	MaxShared     = 2 << 20

@@ -155,7 +155,8 @@ const eachPass = 64
 // count notes a channel that has opened, and forgets its user's stalest if there are too many. The lock is held.
 func (g *Gateway) count(l *clientChannel) {
 	key := pass{l.desktop, l.token}
-	own := append(g.opened[key], l)
+	own := g.opened[key]
+	own = append(own, l)
 	if len(own) > eachPass {
 		stalest := slices.MinFunc(own, func(a, b *clientChannel) int { return a.heard.Compare(b.heard) })
 		delete(g.channels, stalest.ID)

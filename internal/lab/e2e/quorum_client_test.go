@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
@@ -29,4 +31,15 @@ func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
 	defer api.Close()
 	_, err := api.GetDesktop(w.soon(), show)
 	require.NoError(t, err)
+}
+
+func TestAnEventThatNeedsNoQuorumOutlivesItsDaemon(t *testing.T) {
+	w := onLoopback(t)
+	others := w.hit(w.KillDaemon, w.others("north/1")...)
+	_, _, err := w.at("north/1").NewCredential(w.soon(), "ana", pki.Viewer, time.Hour)
+	require.NoError(t, err)
+	w.hit(w.KillDaemon, "north/1")()
+	others()
+	w.whole()
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("events", "--action", "operator.issue"), "ana") })
 }

@@ -57,14 +57,17 @@ type Options struct {
 	LogLevel      slog.Level
 	Seed          uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and
-	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower.
+	// FillDisk need. It takes root and mkfs.ext4, and makes syncs slower, so it is off but for tests of those faults.
+	// Its cost was not measured. See journal/lab-nodes.md.
 	OwnDisks bool
 
 	// DiskBytes is the size of each of those disks, if they are to be smaller than usual.
 	DiskBytes int64
-	// SlowDisks passes every sync through the node's supervisor, which SlowDisk needs. It adds some tens of microseconds to each.
+	// SlowDisks passes every sync through the node's supervisor, which SlowDisk needs. It adds some tens of microseconds to each,
+	// so it is off but for tests of that fault. See journal/slow-disks.md.
 	SlowDisks bool
-	// Loopback runs the cluster as if without root.
+	// Loopback runs the cluster as if without root. That spares the namespaces and shaped links, which was not measured.
+	// It is off because times then say nothing of a WAN, so turn it on for tests that judge none. See journal/lab-network.md.
 	Loopback bool
 	// OnExit, if set, is called from another goroutine when a daemon exits though
 	// no fault ended it. The error names the node and quotes the end of its log.

@@ -52,21 +52,41 @@ type Node struct {
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 90% of the machine's
 	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
 	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
-	NoPreload     bool         `toml:"no_preload,omitempty"`     // keeps likely standbys out of spare memory
-	SharedLayers  []string     `toml:"shared_layers,omitempty"`  // read-only folders of base layers
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
 	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
 	KeepDeleted   Duration     `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
 	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
 	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
-	QEMUAccel     string       `toml:"qemu_accel,omitempty"`     // "tcg" for software emulation, or "kvm"
 	OnTime        Duration     `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
 	GuestAllow    []Target     `toml:"guest_allow,omitempty"`    // what virtual machines may connect to; by default the public Internet
 	GuestDNS      NameServer   `toml:"guest_dns,omitzero"`       // where their questions go; by default the first in /etc/resolv.conf
-	TimeScale     float64      `toml:"time_scale,omitempty"`     // true seconds that one second stands for in the user's day; never scales round trips, leases or the freeze
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
-	LogFormat     string       `toml:"log_format,omitempty"`     // "json", or else text
-	MetricsListen string       `toml:"metrics_listen,omitempty"` // serves metrics and health in plain HTTP to all who reach it; empty for none
+	LogFormat     string       `toml:"log_format,omitempty"` // "json", or else text
+
+	// NoPreload keeps likely standbys out of spare memory. That gains up to half of the node's free memory for other uses, such as the page cache;
+	// what that is worth was not measured. It is off because loading took 1.2 s of a 1.6 s return for 2 GiB, and 5 s for 8 GiB.
+	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
+	NoPreload bool `toml:"no_preload,omitempty"`
+
+	// SharedLayers are read-only folders of base layers. A node neither fetches nor stores a layer that is in one; the gain was not measured.
+	// There are none by default, since Driftdesk needs no shared storage and cannot mend such a folder.
+	// Name one where nodes share a machine or a read-only volume. journal/image-layers.md has the layers' design, and nothing on this setting.
+	SharedLayers []string `toml:"shared_layers,omitempty"`
+
+	// QEMUAccel is "tcg" for software emulation, or "kvm", with which guests run on the processor itself. That gain was not measured.
+	// KVM is off because it has never been run, so neither its freeze nor its dirty tracking is known.
+	// Turn it on once moves have been tried with it on the site's own machines. See journal/qemu-guest.md.
+	QEMUAccel string `toml:"qemu_accel,omitempty"`
+
+	// MetricsListen serves metrics and health in plain HTTP, so that a scraper needs no token or certificate. There is no gain in speed to measure.
+	// It is off because it tells all who reach it how large and how busy the site is.
+	// Turn it on for a scraper that cannot send a token, on loopback or a trusted network. See journal/monitoring.md.
+	MetricsListen string `toml:"metrics_listen,omitempty"`
+
+	// TimeScale is the true seconds that one second stands for in the user's day. It never scales round trips, leases or the freeze.
+	// It lets the lab play a day in 13 minutes. It is off because it makes every forecast and deadline wrong for real users,
+	// so turn it on only in the lab. See journal/day-simulator.md.
+	TimeScale float64 `toml:"time_scale,omitempty"`
 }
 
 // DueWithin returns on_time as this node's clock measures it.
