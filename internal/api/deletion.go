@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const (
@@ -30,7 +32,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 			return nil, invalid("a desktop cannot be kept for %v", trash.For)
 		}
 	}
-	return atDesktop(ctx, s, peer.DeleteDesktop, q, func() (*apiv1.DeleteDesktopResponse, error) {
+	answer, err := atDesktop(ctx, s, peer.DeleteDesktop, q, func() (*apiv1.DeleteDesktopResponse, error) {
 		d, err := s.latestRecord(ctx, trash.Name)
 		switch {
 		case err != nil:
@@ -52,6 +54,11 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		}
 		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion)}, nil
 	})
+	if trash.For == 0 && erasedSince(q, err) {
+		waiting, err := s.erasureOf(ctx, trash.Name)
+		return &apiv1.DeleteDesktopResponse{Waiting: waiting}, err
+	}
+	return answer, err
 }
 
 func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequest) (*apiv1.RestoreDesktopResponse, error) {
@@ -69,7 +76,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 }
 
 func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest) (*apiv1.EraseDesktopResponse, error) {
-	return atDesktop(ctx, s, peer.EraseDesktop, q, func() (*apiv1.EraseDesktopResponse, error) {
+	answer, err := atDesktop(ctx, s, peer.EraseDesktop, q, func() (*apiv1.EraseDesktopResponse, error) {
 		d, err := s.latestRecord(ctx, q.GetName())
 		if err != nil {
 			return nil, err
@@ -77,6 +84,32 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 		waiting, err := s.erase(ctx, q, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
 		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
 	})
+	if erasedSince(q, err) {
+		waiting, err := s.erasureOf(ctx, q.GetName())
+		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
+	}
+	return answer, err
+}
+
+// erasedSince reports whether an order has failed because the desktop that its sender saw has been erased, as by a try whose answer was lost.
+func erasedSince(q client.Order, err error) bool {
+	return q.GetSeen() != "" && errors.Is(err, site.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
+}
+
+// erasureOf returns the copies of an erased desktop that are left, or nil. A site that does not answer may have some.
+func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.Erasure, error) {
+	all, err := s.ListDeleted(ctx, new(apiv1.ListDeletedRequest))
+	left := &apiv1.Erasure{Desktop: name, Sites: all.GetUnreachableSites()}
+	for _, e := range all.GetWaiting() {
+		if e.GetDesktop() == name {
+			left.Site, left.Since = e.GetSite(), e.GetSince()
+			left.Nodes, left.Sites = append(left.Nodes, e.GetNodes()...), append(left.Sites, e.GetSites()...)
+		}
+	}
+	if left.Sites = slices.Compact(slices.Sorted(slices.Values(left.GetSites()))); len(left.GetNodes())+len(left.GetSites()) == 0 {
+		left = nil
+	}
+	return left, err
 }
 
 // latestRecord returns a resident, deleted or not, with every change that has been made to it here.
@@ -162,7 +195,7 @@ func describeDeletion(d *ledger.Deletion) *apiv1.Deletion {
 	if d == nil {
 		return nil
 	}
-	return &apiv1.Deletion{Operator: d.By, Deleted: timestamppb.New(d.At), Until: timestamppb.New(d.Until)}
+	return &apiv1.Deletion{Operator: d.By, Deleted: timestamppb.New(d.At), Until: timestamppb.New(d.Ends(time.Now()))}
 }
 
 func describeErasure(site cluster.Site, e ledger.Erasure) *apiv1.Erasure {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -83,4 +84,39 @@ func (s *server) imageAlarm(ctx context.Context) []string {
 			"(import the same disk again, or run 'driftdesk image rm'): " + enumerate(names)}
 	}
 	return nil
+}
+
+// lastCopies says what would be lost if this site, which has no desktops left, were removed.
+func (s *server) lastCopies(ctx context.Context) []string {
+	others := without(s.sites(), []string{string(s.self.Site())})
+	listed, held, silent := map[string]bool{}, map[string]bool{}, map[cluster.Site]bool{}
+	for i, r := range gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
+	}) {
+		silent[others[i]] = r.err != nil
+		for _, use := range r.value.GetUses() {
+			key := strings.Join(use.GetImage().GetLayers(), " ")
+			listed[key] = listed[key] || use.GetNamed()
+		}
+		for _, h := range r.value.GetHoldings() {
+			for _, layer := range h.GetLayers() {
+				held[layer] = true
+			}
+		}
+	}
+	found := findings{}
+	s.Site.Read(func(state *ledger.State) {
+		for name, image := range state.Images {
+			layers := texts(image.Layers)
+			if !listed[strings.Join(layers, " ")] || slices.ContainsFunc(layers, func(layer string) bool { return !held[layer] }) {
+				found.add("no other site that answers has these images, so run 'driftdesk image push' and let them arrive before you remove this one", name)
+			}
+		}
+		for _, d := range state.Desktops {
+			if d.Presence == ledger.Away && len(d.Replicas) > 0 && silent[d.Site] {
+				found.add(fmt.Sprintf("site %s does not answer, so the standbys here may be the last copies of", d.Site), d.Name)
+			}
+		}
+	})
+	return found.sentences()
 }

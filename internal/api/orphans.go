@@ -91,26 +91,37 @@ func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequ
 	case len(d.GetCheckpoints()) == 0:
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s has no checkpoint to be recovered from", d.GetName())
 	}
+	if answer, err = s.recoverFromAny(ctx, q, true); connect.CodeOf(coded(err)) == connect.CodeDataLoss && !q.GetOnlySound() {
+		return s.recoverFromAny(ctx, q, false) // a rotten block is a lesser loss than the desktop
+	}
+	return answer, err
+}
+
+func (s *server) recoverFromAny(ctx context.Context, q *apiv1.RecoverDesktopRequest, onlySound bool) (answer *apiv1.RecoverDesktopResponse, err error) {
+	d := q.GetDesktop()
 	best := d.GetCheckpoints()[0]
+	var away error
 	for _, c := range d.GetCheckpoints() {
 		if c.GetRoot() != best.GetRoot() {
 			continue
 		}
 		if node := cluster.Node(c.GetNode()); node == s.self {
-			answer, err = s.recoverHere(ctx, d, c)
+			answer, err = s.recoverHere(ctx, d, c, onlySound)
 		} else {
 			one := proto.CloneOf(q)
-			one.Desktop.Checkpoints = []*apiv1.Checkpoint{c}
+			one.Desktop.Checkpoints, one.OnlySound = []*apiv1.Checkpoint{c}, onlySound
 			answer, err = atNode(ctx, s, node, peer.RecoverDesktop, one)
 		}
 		if code := connect.CodeOf(coded(err)); err == nil || code != connect.CodeDataLoss && code != connect.CodeUnavailable {
-			break
+			return answer, err
+		} else if code == connect.CodeUnavailable {
+			away = err
 		}
 	}
-	return answer, err
+	return nil, cmp.Or(away, err) // a node that is away may have it sound
 }
 
-func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint) (*apiv1.RecoverDesktopResponse, error) {
+func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *apiv1.Checkpoint, onlySound bool) (*apiv1.RecoverDesktopResponse, error) {
 	root, err := page.ParseHash(c.GetRoot())
 	if err != nil {
 		return nil, invalid("the checkpoint's root: %.200s", err.Error())
@@ -122,7 +133,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 			return ledger.Recover{}, err
 		}
 		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {
-			s.Site.Agent.RollBack(lost.GetName(), lost.GetId(), root, done)
+			s.Site.Agent.RollBack(lost.GetName(), lost.GetId(), root, onlySound, done)
 		})
 	})
 	if err != nil {

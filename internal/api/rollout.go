@@ -49,28 +49,46 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 	return answer, late
 }
 
+// RemoveImage also tells the sites that lack the name, so that they refuse a push which is still on its way.
 func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (*apiv1.RemoveImageResponse, error) {
-	found, silent, err := s.findImages(ctx, q.GetSeen(), q.GetName(), q.GetSite())
+	found, silent, err := s.searchImages(ctx, q.GetSeen(), q.GetName(), q.GetSite(), func(answer *apiv1.FindImageResponse) *apiv1.Image {
+		return cmp.Or(answer.GetImage(), answer.GetRemoved()) // as by a try whose answer was lost
+	})
 	if err != nil {
 		return nil, err
 	}
+	sites, err := s.chooseSites(q.GetSite())
+	if err != nil {
+		return nil, err
+	}
+	for _, site := range without(sites, silent) {
+		if !slices.ContainsFunc(found, func(image *apiv1.Image) bool { return image.GetSite() == string(site) }) {
+			found = append(found, &apiv1.Image{Name: q.GetName(), Site: string(site)})
+		}
+	}
 	done, missed, late := s.recordImages(ctx, q, found, true)
+	done = slices.DeleteFunc(done, func(image *apiv1.Image) bool { return len(image.GetLayers()) == 0 })
 	return &apiv1.RemoveImageResponse{Images: done, UnreachableSites: append(silent, missed...)}, late
 }
 
 // findImages returns what a name means at one site, or if that is empty, at each that has it. It fails unless it finds one,
 // and if any has changed since the revision that was seen.
 func (s *server) findImages(ctx context.Context, seen, name, at string) (found []*apiv1.Image, silent []string, _ error) {
+	return s.searchImages(ctx, seen, name, at, (*apiv1.FindImageResponse).GetImage)
+}
+
+// searchImages is findImages for the part of each site's answer that pick returns.
+func (s *server) searchImages(ctx context.Context, seen, name, at string, pick func(*apiv1.FindImageResponse) *apiv1.Image) (found []*apiv1.Image, silent []string, _ error) {
 	sites, err := s.chooseSites(at)
 	if err = cmp.Or(checkName("image", name), err); err != nil {
 		return nil, nil, err
 	}
 	find := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
 		answer, err := s.FindImage(ctx, &apiv1.FindImageRequest{Name: name, Site: string(site), UnchangedSince: seen})
-		if answer.GetImage() == nil {
+		if pick(answer) == nil {
 			return nil, err
 		}
-		return []*apiv1.Image{answer.GetImage()}, err
+		return []*apiv1.Image{pick(answer)}, err
 	}
 	switch found, silent, err = collectOrder(ctx, sites, find); {
 	case err != nil:
@@ -98,6 +116,11 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 	failed := s.read(func(state *ledger.State) {
 		image, ok := state.Images[q.GetName()]
 		if !ok {
+			var seen *revision
+			seen, err = parseRevision(q.GetUnchangedSince())
+			if image, ok = state.Withdrawn(q.GetName(), seen.seen(string(site))); ok {
+				answer.Removed = describeImage(q.GetName(), site, image)
+			}
 			return
 		}
 		answer.Image, image.Pushed = describeImage(q.GetName(), site, image), true

@@ -31,7 +31,7 @@ func (s *server) GetImageSkew(ctx context.Context, _ *apiv1.GetImageSkewRequest)
 	return answer, nil
 }
 
-// skew holds every image that any site knows against every site's layers.
+// skew holds every image that any site knows against every site's layers, and an imported desktop's disk against its own site's.
 func skew(stocks map[string]*apiv1.ListLayersResponse) (all []*apiv1.ImageSkew) {
 	uses := map[string]map[string]*apiv1.ListLayersResponse_Use{} // by version, then site
 	images := map[string]*apiv1.Image{}
@@ -46,8 +46,12 @@ func skew(stocks map[string]*apiv1.ListLayersResponse) (all []*apiv1.ImageSkew) 
 	}
 	for _, key := range slices.Sorted(maps.Keys(images)) {
 		image := &apiv1.ImageSkew{Name: images[key].GetName(), Layers: images[key].GetLayers(), SizeBytes: images[key].GetSizeBytes()}
+		private := !slices.ContainsFunc(slices.Collect(maps.Values(uses[key])), func(use *apiv1.ListLayersResponse_Use) bool { return use.GetNamed() || !use.GetPrivate() })
 		for _, site := range slices.Sorted(maps.Keys(stocks)) {
 			use := uses[key][site]
+			if private && use == nil {
+				continue
+			}
 			image.Sites = append(image.Sites, &apiv1.SiteSkew{
 				Site: site, Named: use.GetNamed(), Desktops: use.GetDesktops(), Lacks: lacks(image.GetLayers(), stocks[site].GetHoldings()),
 			})
@@ -115,7 +119,7 @@ func (s *server) imageUses() ([]*apiv1.ListLayersResponse_Use, error) {
 		image := describeImage(v.Spec.Image, v.Site, ledger.Image{Layers: v.Spec.Layers, Size: v.Spec.DiskBytes - v.Spec.Grown})
 		key := version(image)
 		if uses[key] == nil {
-			uses[key] = &apiv1.ListLayersResponse_Use{Image: image}
+			uses[key] = &apiv1.ListLayersResponse_Use{Image: image, Private: v.Spec.Private}
 		}
 		uses[key].Desktops++
 	}

@@ -72,6 +72,9 @@ func (c Accept) apply(t *txn) error {
 		for aspect, m := range a.History.Marks {
 			a.History.Marks[aspect] = t.keptMark(m)
 		}
+		if a.History.Deletion != nil && t.Version < GuardedSince { // some nodes would drop it
+			a.History.Deletion.Count = Count{}
+		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report = t.kept(m.Report)
 		}

@@ -35,13 +35,16 @@ type Deletion struct {
 
 	// Witness is the first node whose clock has passed Until.
 	Witness cluster.Node `cbor:",omitempty"`
+
+	// Count must run out too.
+	Count Count `cbor:",omitzero"`
 }
 
 func (d *Deletion) unchecked(by cluster.Node) bool { return d.Dater != "" && d.Dater != by }
 
 // awaits reports whether the node's clock has anything to add.
 func (d *Deletion) awaits(node cluster.Node, now time.Time) bool {
-	due := !now.Before(d.Until)
+	due := !now.Before(d.Until) && d.Count.Left == 0
 	return d.unchecked(node) || due != (d.Witness == node)
 }
 
@@ -80,7 +83,7 @@ func (c Trash) apply(t *txn) error {
 		if was != nil && !c.Renew {
 			return nil
 		}
-		d.Deletion = &Deletion{By: t.actor, At: t.now, For: c.For, Until: t.now.Add(c.For), Dater: t.by.Node}
+		d.Deletion = &Deletion{By: t.actor, At: t.now, For: c.For, Until: t.now.Add(c.For), Dater: t.by.Node, Count: t.beginCount(c.For)}
 		if d.renew(t.Index); was != nil {
 			d.Deletion.By, d.Deletion.At = was.By, was.At
 			return nil

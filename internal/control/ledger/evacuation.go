@@ -49,6 +49,8 @@ func (s *State) Burden(d *Desktop, node cluster.Node) Burden {
 		return Clear
 	case d.runsOn(node):
 		return Running
+	case node == WholeSite && s.Orphaned(d):
+		return Standby
 	case !s.Removing(node) || !slices.Contains(d.Copies(), node):
 		return Clear
 	case d.Presence == Resident:

@@ -23,8 +23,30 @@ func (c NameImage) apply(t *txn) error {
 type ForgetImage struct{ Name string }
 
 func (c ForgetImage) apply(t *txn) error {
+	if image, ok := t.Images[c.Name]; ok && t.Version >= GuardedSince {
+		t.Withdrawals = append(slices.Clone(t.Withdrawals[max(len(t.Withdrawals)-keptWithdrawals+1, 0):]), Withdrawal{c.Name, image, t.Index})
+	}
 	delete(t.Images, c.Name)
 	return nil
+}
+
+const keptWithdrawals = 64
+
+// A Withdrawal is what a name meant until an entry took it away. It lets the repeat of that order answer as the first try did.
+type Withdrawal struct {
+	Name  string
+	Image Image
+	Index uint64
+}
+
+// Withdrawn returns what a name last meant, if it has been taken away since the site was seen.
+func (s *State) Withdrawn(name string, since *Seen) (Image, bool) {
+	for _, w := range slices.Backward(s.Withdrawals) {
+		if w.Name == name && since != nil && since.Revision > 0 && w.Index > since.Revision {
+			return w.Image, true
+		}
+	}
+	return Image{}, false
 }
 
 // Needed returns the layers of the site's images, and of each desktop that it owns, has claimed, is taking or holds a copy of.

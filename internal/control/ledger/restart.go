@@ -53,6 +53,7 @@ func (s *State) Restart(r Restart, now time.Time) {
 		if d.Deletion != nil { // or have restored it
 			d.Deletion = new(*d.Deletion)
 			d.Deletion.recount(now)
+			d.Deletion.Count = t.beginCount(d.Deletion.For)
 		}
 	})
 	t.yield(r.Elsewhere)

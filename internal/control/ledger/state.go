@@ -52,6 +52,8 @@ type State struct {
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
 
+	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
+
 	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed

@@ -316,7 +316,7 @@ func (d *desktop) emptyStandby() {
 				_ = d.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
 			}
 		}
-		return cmp.Or(store.Remove(d.cfg.FS, path.Join(dir, "disk")), d.cfg.SpillFS.RemoveAll(d.spillDir(dir)))
+		return cmp.Or(d.forget(dir), store.Remove(d.cfg.FS, path.Join(dir, "disk")))
 	}
 	var try func()
 	try = func() {

@@ -36,9 +36,16 @@ type reaper struct {
 	votes             int               // in flight
 	busy              int               // with this node's copies
 	chores            map[string]*chore // by the erasure's key
+	counts            map[string]watchedCount
 
 	// twins holds, by name, the latest deletion that came while the desktop was certainly here.
 	twins map[string]ledger.Sighting
+}
+
+// A watchedCount has not changed since a time on this node's clock.
+type watchedCount struct {
+	ledger.Count
+	since clock.Time
 }
 
 // A chore is this node's work on one erasure.
@@ -71,10 +78,28 @@ func (s *reaper) expire() {
 	if s.votes > 0 || !s.Current() {
 		return
 	}
+	s.countDown()
 	for _, name := range s.ledger.Unattested(s.cfg.Self.Node, s.cfg.Loop.Wall()) {
 		s.votes++
 		s.Propose(ledger.Attest{Name: name}, func(error) { s.votes-- })
 	}
+}
+
+// countDown tells the ledger how much time has passed. Every node watches, so that a change of leader loses none.
+func (s *reaper) countDown() {
+	_, leading := s.member.Leading()
+	watched := map[string]watchedCount{}
+	for _, name := range s.ledger.Counting() {
+		w, count := s.counts[name], s.ledger.Desktop(name).Deletion.Count
+		if w.Count != count {
+			w = watchedCount{count, s.now()}
+		}
+		if watched[name] = w; leading && count.Due(s.now().Sub(w.since)) {
+			s.votes++
+			s.Propose(ledger.CountDown{Name: name, Seen: count, Passed: s.now().Sub(w.since)}, func(error) { s.votes-- })
+		}
+	}
+	s.counts = watched
 }
 
 func (s *reaper) work() {
@@ -151,7 +176,7 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 	rec := s.ledger.Desktop(p.Name)
 	if rec.Presence == ledger.Resident && rec.Spec.ID == p.ID && p.Epoch > rec.Epoch {
 		s.purgeResident(rec, p)
-	} else if s.twins[p.Name] == p.Sighting {
+	} else if s.twins[p.Name] == p.Sighting && rec.Site != p.Site && rec.Epoch < p.Epoch {
 		return // the standby is the real desktop's
 	} else if !s.ledger.Heeded(p.Sighting) {
 		proposeOnce(s.Agent, ledger.Purge(p), nil)

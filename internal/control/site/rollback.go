@@ -37,15 +37,17 @@ type rollback struct {
 
 // RollBack makes the replicas of a standby that this node has adopted hold the checkpoint with the given root.
 // It calls done with the command that says so (R3). The checkpoint stays, so it can be done again after any failure.
-func (a *Agent) RollBack(name, id string, root page.Hash, done func(ledger.Recover, error)) {
-	a.rollBackBy(a.now().Add(rollbackPatience), name, id, root, done)
+//
+// With onlySound, it reads every block first, and refuses if one has rotted. Otherwise it tries to piece a sound copy together from its own and its neighbours', and goes on in any case.
+func (a *Agent) RollBack(name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
+	a.rollBackBy(a.now().Add(rollbackPatience), name, id, root, onlySound, done)
 }
 
-func (a *Agent) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, done func(ledger.Recover, error)) {
+func (a *Agent) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
 	d := a.desktops[name]
 	opening := a.ledger.Desktop(name).KeptBy(a.cfg.Self) && (d == nil || !d.checkpoints.loaded || d.replica == nil || !d.replicaFits())
 	if opening && a.now() < giveUp { // as it is for another size
-		a.cfg.Loop.After(rollbackPoll, func() { a.rollBackBy(giveUp, name, id, root, done) })
+		a.cfg.Loop.After(rollbackPoll, func() { a.rollBackBy(giveUp, name, id, root, onlySound, done) })
 		return
 	}
 	if opening || d != nil && (d.checkpoints.busy || !d.checkpoints.loaded) {
@@ -57,11 +59,27 @@ func (a *Agent) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, d
 		done(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s", a.cfg.Self.Node, ErrNoCheckpoint, name))
 		return
 	}
-	r, open := &rollback{desktop: d, term: d.record.Term, from: c, done: done}, d.snapshotOpener()
-	d.checkpoints.busy = true
+	r := &rollback{desktop: d, term: d.record.Term, from: c, done: done}
+	if onlySound {
+		r.open(true)
+	} else {
+		d.borrow(*d.checkpoints.kept, d.record.Copies(), func(error) { r.open(false) })
+	}
+}
+
+func (r *rollback) open(verify bool) {
+	open := r.snapshotOpener()
+	r.checkpoints.busy = true
 	r.read(func() (err error) {
-		if r.snapshot, err = open(); err == nil {
-			r.root = r.snapshot.Tree().Root()
+		if r.snapshot, err = open(); err != nil {
+			return err
+		}
+		r.root = r.snapshot.Tree().Root()
+		var blocks []store.Block
+		for next, last := page.Number(0), !verify; !last && err == nil; {
+			if blocks, last, err = readPart(r.snapshot, next); len(blocks) > 0 {
+				next = blocks[len(blocks)-1].Number + 1
+			}
 		}
 		return err
 	}, r.step)

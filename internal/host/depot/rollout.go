@@ -103,18 +103,7 @@ func (c *Maintainer) unsound(ctx context.Context, layers []page.Hash) []page.Has
 // rollOut brings into the site the layers of its images that it lacks, while this node is the porter.
 func (c *Maintainer) rollOut(ctx context.Context) {
 	for clock.Sleep(ctx, lookEvery) == nil {
-		var layers []page.Hash
-		c.Read(func(state *ledger.State) {
-			if all, porter := state.Rollout(); porter == c.depot.self {
-				layers = all
-			}
-		})
-		layers = c.depot.lackedAt(ctx, c.depot.self.Site(), c.unsound(ctx, layers))
-		c.mu.Lock()
-		maps.DeleteFunc(c.unobtainable, func(layer page.Hash, _ time.Time) bool { return !slices.Contains(layers, layer) })
-		layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return time.Since(c.unobtainable[layer]) < retryAfter })
-		c.mu.Unlock()
-		for _, layer := range layers {
+		for _, layer := range c.toCarry(ctx) {
 			switch err := c.carry(ctx, layer); {
 			case err == nil:
 				c.Log.Info("a layer has arrived from another site", "layer", layer.String())
@@ -126,6 +115,22 @@ func (c *Maintainer) rollOut(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// toCarry returns the layers that are due to be asked of other sites, and forgets the failures of any that the site now has.
+func (c *Maintainer) toCarry(ctx context.Context) []page.Hash {
+	var layers []page.Hash
+	c.Read(func(state *ledger.State) {
+		if all, porter := state.Rollout(); porter == c.depot.self {
+			layers = all
+		}
+	})
+	layers = c.depot.lackedAt(ctx, c.depot.self.Site(), c.unsound(ctx, layers))
+	c.mu.Lock()
+	maps.DeleteFunc(c.unobtainable, func(layer page.Hash, _ time.Time) bool { return !slices.Contains(layers, layer) })
+	layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return time.Since(c.unobtainable[layer]) < retryAfter })
+	c.mu.Unlock()
+	return layers
 }
 
 // carry brings a layer into the site. It asks the other sites at random, so that those which have it by now share

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
@@ -308,4 +309,37 @@ func TestEveryNodeOfAStandbyGetsItsLayers(t *testing.T) {
 	w.must("desktop", "stop", "alice")
 	w.must("prepare", "alice", "south")
 	w.heldAt(layer, north, south)
+}
+
+func TestARemovalRefusesALatePushAndItsOwnRepeatSucceeds(t *testing.T) {
+	w := onLoopback(t)
+	layer := w.imports(north, "office", noise(mib/16))
+	push, remove := &apiv1.PushImageRequest{Name: "office"}, &apiv1.RemoveImageRequest{Name: "office"}
+	require.NoError(t, client.Bind(w.soon(), w.api, push))
+	require.NoError(t, client.Bind(w.soon(), w.api, remove))
+	for range 2 {
+		answer, err := w.api.RemoveImage(w.soon(), remove)
+		require.NoError(t, err)
+		require.Len(t, answer.GetImages(), 1)
+		require.Equal(t, []string{layer}, answer.GetImages()[0].GetLayers())
+	}
+	w.fails(refused, "image", "rm", "office")
+
+	held := &apiv1.Image{Name: "office", Site: "west", Layers: []string{layer}, SizeBytes: diskBytes}
+	_, err := w.api.RecordImage(w.soon(), &apiv1.RecordImageRequest{Image: held, Seen: push.GetSeen()})
+	require.True(t, client.Overtaken(err), "%v", err)
+	require.NotContains(t, w.must("image", "list"), "office")
+}
+
+func TestAnErasureLeavesItsLayerToARolloutThatNeedsIt(t *testing.T) {
+	w := onLoopback(t)
+	w.copyAhead(false, west)
+	layer := w.imports(north, "office", noise(mib))
+	w.must("desktop", "import", "alice", filepath.Join(w.dir, "office.raw"), "--site", "north", "--memory", "1MiB", "--guest", "standin", "--workload", "off")
+	w.must("image", "push", "office", "--site", "west")
+	w.must("image", "rm", "office", "--site", "north")
+	require.Contains(t, w.must("desktop", "delete", "alice", "--keep", "0"), "copies wait to be erased")
+	w.heldAt(layer, north)
+	w.copyAhead(true, west)
+	w.heldAt(layer, west)
 }

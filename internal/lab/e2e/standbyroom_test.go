@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
@@ -118,4 +119,30 @@ func TestOneNodeWhoseDiskIsFilledByOthersCostsItsSiteNoStandby(t *testing.T) {
 	w.whole()
 	require.Less(t, move(m.desktop, south).GetBytesSent(), little)
 	m.compare()
+}
+
+func TestASiteThatIsCutOffGivesUpStandbysMemoryAndKeepsTheirCheckpoints(t *testing.T) {
+	w := onSmallDisks(t, 3)
+	p := dense(40)
+	p.DiskWriteKiBS = 0
+	d, began := w.boot(newName(), p), time.Now()
+	move(d, south)
+	move(d, north)
+	d.checkpointed(south, began)
+	reconnect := w.isolate(south)
+	w.crowd(keptFree/4, w.Nodes(south)...)
+	w.eventually(func(c *assert.CollectT) {
+		var logs string
+		for _, node := range w.Nodes(south) {
+			logs += w.log(node)
+		}
+		assert.Regexp(c, `gave up the memory of a standby.* bytes=\d{8}`, logs)
+		assert.NotContains(c, logs, "gave up a standby")
+	})
+	for _, node := range w.Nodes(south) {
+		kept, err := w.at(node).ListCheckpoints(w.soon(), &apiv1.ListCheckpointsRequest{Names: []string{d.name}})
+		require.NoError(t, err)
+		require.Len(t, kept.GetCheckpoints(), 1)
+	}
+	reconnect()
 }

@@ -227,3 +227,29 @@ func TestADeletionInACutoverAndARestoreInARepairLoseNoDisk(t *testing.T) {
 		s.comesBack()
 	})
 }
+
+func TestNoStepOfAllOfASitesClocksErasesEarly(t *testing.T) {
+	for name, skews := range map[string][2]time.Duration{"they go ahead": {0, 4 * week}, "they are put right": {-4 * week, 0}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				const keep = 40 * time.Second
+				setClocks := func(skew time.Duration) {
+					for _, n := range s.site("a") {
+						n.skew = skew
+					}
+				}
+				setClocks(skews[0])
+				require.NoError(s, s.wait(s.d.trash(keep)))
+				s.run(soon)
+				setClocks(skews[1])
+				s.run(keep / 4)
+				s.stormy = true
+				s.leader("a").crashDaemon().heal()
+				s.run(keep / 2)
+				require.True(s, s.d.exists())
+				s.until("the disk is gone", keep, func() bool { return len(s.copies("")) == 0 })
+				setClocks(0)
+			})
+		})
+	}
+}

@@ -73,7 +73,7 @@ func (d *disaster) recoverAt(site cluster.Site) {
 		c, _ := agent.Checkpoint(d.d.name, d.d.id)
 		agent.Propose(agent.Adoption(d.last), func(err error) {
 			if err == nil {
-				agent.RollBack(d.d.name, d.d.id, c.Root, func(r ledger.Recover, err error) {
+				agent.RollBack(d.d.name, d.d.id, c.Root, true, func(r ledger.Recover, err error) {
 					if r.Recovery.Standbys = []cluster.Site{"a", "c", "d"}; err == nil {
 						agent.Propose(r, nil)
 					}

@@ -21,6 +21,8 @@ type holding struct {
 	dirs   []string
 	worth  float64
 	bytes  int64
+
+	orphaned bool
 }
 
 func includes(holdings []holding, h holding) bool {
@@ -100,7 +102,7 @@ func (s *Shelf) holdings() (holdings []holding) {
 			}
 			memory := filepath.Join(s.cfg.Dir, site.Folder(d.Name, sized(d.Spec).ID))
 			h := holding{record: d, dirs: []string{agent.Dir(d.Name, d.Spec.ID), memory}, worth: d.WorthAt(time.Now())}
-			if d.Attempt != nil || agent.State().Orphaned(d) { // so that others go in its place
+			if h.orphaned = agent.State().Orphaned(d); d.Attempt != nil || h.orphaned { // so that others go in its place
 				h.worth = ledger.Coming
 			}
 			holdings = append(holdings, h)

@@ -56,14 +56,44 @@ func (s *Shelf) keepToQuota(ctx context.Context) {
 		now := inv.excess()
 		excess := slices.DeleteFunc(slices.Clone(now), func(h holding) bool { return !includes(before, h) })
 		before = now
+		if inv.bytes() > inv.quota() && s.shedOrphans(inv.holdings) {
+			continue
+		}
 		found := s.findable(ctx, excess)
 		for i, h := range excess {
 			if found[i] {
 				s.evict(ctx, h, inv.disk < 0)
+			} else {
+				s.shed(h)
 			}
 			recent[h.record.Name] = eviction{h.dirs, time.Now()}
 		}
 	}
+}
+
+// shed gives up the memory of a standby whose disk must stay, since no recovery uses that. It reports whether there was any.
+func (s *Shelf) shed(h holding) bool {
+	sl := s.find(h.record.Name)
+	if sl == nil || !sl.try() {
+		return false
+	}
+	defer sl.release()
+	st := sl.status()
+	if !st.away || st.id == "" {
+		return false
+	}
+	bytes := sizeOf(sl.path(st.id))
+	sl.remove()
+	sl.update(func(st *status) { st.gathered, st.pushed = true, pushed{to: st.heir, at: time.Now()} }) // so that it is not fetched again
+	sl.log.Info("gave up the memory of a standby whose desktop cannot be found, for lack of disk", "bytes", bytes)
+	return bytes > 0
+}
+
+func (s *Shelf) shedOrphans(holdings []holding) (freed bool) {
+	for _, h := range holdings {
+		freed = h.orphaned && s.shed(h) || freed
+	}
+	return freed
 }
 
 // inventoryAfter is inventory, such that no standby goes for space that is already being freed, and others go in place of those that cannot.

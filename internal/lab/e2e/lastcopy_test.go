@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+func TestTheRepeatOfAnErasureSucceeds(t *testing.T) {
+	w := onLoopback(t)
+	end := &apiv1.DeleteDesktopRequest{Name: "alice", Keep: durationpb.New(0), Seen: w.idle("alice").revision()}
+	for range 2 {
+		_, err := w.api.DeleteDesktop(w.soon(), end)
+		require.NoError(t, err)
+	}
+	_, err := w.api.EraseDesktop(w.soon(), &apiv1.EraseDesktopRequest{Name: "alice", Seen: end.GetSeen()})
+	require.NoError(t, err)
+	require.Contains(t, w.fails(refused, "desktop", "erase", "alice"), "does not exist")
+}
+
+// stranded returns a desktop that has left a checkpoint at north, which shares no block with the image, for south.
+func (w *world) stranded(name string) *mirror {
+	m, began := w.idle(name).open(baseImage(baseKey)), time.Now()
+	_, _ = m.source.Read(m.want[:64*page.Size])
+	require.NoError(w.t, m.device.WriteAt(w.soon(), m.want[:64*page.Size], 0))
+	move(m.desktop, south)
+	m.checkpointed(north, began)
+	return m
+}
+
+func TestASitesDrainNamesWhatOnlyThatSiteHas(t *testing.T) {
+	w := onLoopback(t)
+	w.stranded("alice")
+	w.hit(w.KillDaemon, w.Nodes(south)...)
+	require.Regexp(t, `(?s)has these images.*: base.*south does not answer.*: alice`, w.must("site", "drain", "north", "--to", "west"))
+	w.must("site", "declare-lost", "south", "--yes")
+	w.waitsFor("all that is left.*alice", "site", "drain", "north", "--to", "west")
+}
+
+func TestARecoveryPassesOverCheckpointsThatHaveRotted(t *testing.T) {
+	for name, rotten := range map[string]int{"one node has it sound": 2, "each has other blocks sound": 3} {
+		t.Run(name, func(t *testing.T) {
+			w := onLoopback(t)
+			alice := w.stranded("alice")
+			w.hit(w.KillDaemon, w.Nodes(south)...)
+			w.must("site", "declare-lost", "south", "--yes")
+			kept := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "alice").GetRecoveries()[0].GetLost().GetCheckpoints()
+			for i, c := range kept[:rotten] {
+				files, _ := filepath.Glob(filepath.Join(w.nodes[cluster.Node(c.GetNode())].DataDir, "desktops", "alice.*", "checkpoints", "*", "*.seg"))
+				w.flip(files[0], (8+8*i)*page.Size)
+			}
+			w.must("desktop", "recover", "alice", "--yes")
+			if rotten < len(kept) {
+				require.Equal(t, kept[rotten].GetNode(), alice.show().GetHost())
+			}
+			alice.open(alice.want).compare()
+		})
+	}
+}
