@@ -11,6 +11,7 @@ import (
 var doubts = map[ledger.Doubt]string{
 	ledger.Damaged:  "are damaged, and may be the best that is left",
 	ledger.Unlisted: "its ledger does not list",
+	ledger.Twin:     "ran here by mistake, or were about to, while other sites had their desktops",
 	ledger.Namesake: "belong to earlier desktops of these names",
 }
 
@@ -24,9 +25,17 @@ func (s *server) asideAlarms() []string {
 		for _, c := range copies {
 			if !state.LockedOut(node) {
 				found.add(fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
-					"save one with 'driftdesk node export', or remove it)", node, doubts[c.Doubt]), c.Name)
+					"save one with 'driftdesk node export', or remove it)", node, doubts[c.Doubt]), realOne(state, c))
 			}
 		}
 	}
 	return found.sentences()
+}
+
+// realOne names a copy's desktop, and for a twin's also the site at which the real one was last seen.
+func realOne(state *ledger.State, c ledger.Aside) string {
+	if d := state.Desktop(c.Name); c.Doubt == ledger.Twin && d.Spec.ID == c.ID && d.Presence == ledger.Away {
+		return fmt.Sprintf("%s (at %s)", c.Name, d.Site)
+	}
+	return c.Name
 }

@@ -31,7 +31,7 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 		return s.measureSite(ctx)
 	}
 	sites := s.sites()
-	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin), LostSites: texts(s.lostSites())}
+	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
 	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
 		if site == s.self.Site() {
 			return s.measureSite(ctx)

@@ -17,8 +17,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
+// lostSites returns where desktops have been lost.
 func (s *server) lostSites() (lost []cluster.Site) {
-	s.Site.Do(func() { lost = s.Site.Agent.State().Lost() })
+	s.Site.Do(func() {
+		state := s.Site.Agent.State()
+		if lost = state.Lost(); state.Forgotten() {
+			lost = append(lost, ledger.Nowhere)
+		}
+	})
 	return lost
 }
 
@@ -74,7 +80,10 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 // The name's registrar grants only one of the recoveries that this may leave under way (R3).
 func (s *server) RecoverDesktop(ctx context.Context, q *apiv1.RecoverDesktopRequest) (answer *apiv1.RecoverDesktopResponse, err error) {
 	d := q.GetDesktop()
-	if err := cmp.Or(checkName("desktop", d.GetName()), checkName("site", d.GetSite())); err != nil {
+	if d.GetSite() != string(ledger.Nowhere) {
+		err = checkName("site", d.GetSite())
+	}
+	if err := cmp.Or(checkName("desktop", d.GetName()), err); err != nil {
 		return nil, err
 	}
 	switch {

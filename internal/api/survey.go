@@ -68,7 +68,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(owed))
 	}
 	if agent.SyncingNames() > stuckAfter {
-		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
+		alarm("some new desktops' names, and after a restart of the whole site some moves, must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
 	}
 	surveyOrders(state, status)

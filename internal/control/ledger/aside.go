@@ -13,6 +13,7 @@ type Doubt string
 const (
 	Damaged  Doubt = "damaged"  // and may yet be the best that is left
 	Unlisted Doubt = "unlisted" // the ledger has no record of giving it up
+	Twin     Doubt = "twin"     // its desktop had moved on, in entries that the ledger had lost
 	Namesake Doubt = "namesake" // its name has gone to another desktop
 )
 
@@ -78,6 +79,8 @@ func (s *State) Doubts(node cluster.Node, name, id string) Doubt {
 	e, _ := s.Erasure(name, id)
 	erasing := slices.Contains(e.Nodes, node)
 	switch {
+	case d.Spec.ID == id && slices.Contains(d.Stale, node):
+		return Twin
 	case s.Ended(name, id), d.Spec.ID == id && (erasing || slices.Contains(d.Former, node)):
 		return ""
 	case erasing && s.Version < GuardedSince && len(s.LostSites) == 0: // no orphan, and its desktop's erasure could not reach it aside

@@ -30,6 +30,9 @@ func (c Open) apply(t *txn) error {
 		if err := t.Pause.Err(t.Site); err != nil {
 			return err
 		}
+		if err := t.ErrIfHeld(d); err != nil && c.To.Site() != t.Site {
+			return err
+		}
 		d.Highest++
 		d.Attempt = &Attempt{Epoch: d.Highest, Index: t.Index, From: t.by, To: c.To}
 		if c.To.Site() != t.Site {

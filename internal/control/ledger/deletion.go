@@ -181,10 +181,10 @@ func (c Delete) apply(t *txn) error {
 
 // bury frees the name, and has every copy erased.
 func (t *txn) bury(d *Desktop) {
-	standbys := d.Standbys
+	was := *d
 	d.become(Spec{ID: d.Spec.ID})
-	d.Presence, d.Site = Deleted, t.Site
+	d.Presence, d.Site, d.Unproven, d.Held = Deleted, t.Site, was.Unproven, was.Held
 	d.renew(t.Index)
-	t.recall(d, standbys)
+	t.recall(d, was.Standbys)
 	t.announce(d)
 }

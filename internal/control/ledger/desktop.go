@@ -51,6 +51,14 @@ type Desktop struct {
 	// Outranks takes Epoch's place in sightings while it is higher, to overrule those of a site that has been lost.
 	Outranks cluster.Epoch `cbor:",omitempty"`
 
+	// Unproven is the epoch in which the ledger had the desktop when the Review under way began. A later one elsewhere makes this a stale twin.
+	// Until that is ruled out it is Held: no other site is told of it or sent it, so that nothing done to it can harm the real one.
+	Unproven cluster.Epoch `cbor:",omitempty"`
+	Held     bool          `cbor:",omitempty"`
+
+	// Stale are those of Former whose copies were a stale twin's, and may hold writes that no other has. The slice is replaced, never changed.
+	Stale []cluster.Node `cbor:",omitempty"`
+
 	// Host alone writes to the replicas, in Term. It runs a Resident, and keeps
 	// the standby of a desktop that is Away. It is one of the Replicas.
 	Host cluster.Member

@@ -8,7 +8,7 @@ import (
 
 // Exists reports whether, as far as this site knows, the name has a desktop.
 func (s *State) Exists(d *Desktop) bool {
-	return d.Presence == Resident || d.Presence == Away && !s.LostSites[d.Site]
+	return d.Presence == Resident || d.Presence == Away && !s.Vanished(d.Site)
 }
 
 // A Sighting says that Site owned a desktop in Epoch, or deleted it.

@@ -106,6 +106,12 @@ func (s *State) ErasuresOf(match func(Erasure) bool) (found []Erasure) {
 // be away and know nothing of it. Once the desktop is purged or has ended, all such nodes must say that they have none.
 func (t *txn) track(old, d *Desktop) {
 	held, kept := slices.Concat(old.Former, old.Copies()), d.Copies()
+	if d.Presence == Away {
+		d.Unproven, d.Held = 0, false
+	}
+	if len(d.Stale) > 0 {
+		d.Stale = slices.DeleteFunc(slices.Clone(d.Stale), func(n cluster.Node) bool { return slices.Contains(kept, n) })
+	}
 	if d.Former = nil; old.Spec.ID != d.Spec.ID || d.Presence == Deleted {
 		t.end(old, d, held)
 		if t.Version >= GuardedSince && d.Presence == Deleted && (old.Presence != Deleted || old.Spec.ID != d.Spec.ID) {

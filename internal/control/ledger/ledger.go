@@ -64,6 +64,9 @@ type batch struct {
 	Version int            `cbor:",omitempty"`
 	Memory  int64          `cbor:",omitempty"`
 	Sites   []cluster.Site `cbor:",omitempty"`
+
+	// Also in batch 0: its node has restarted, and so has every other that it has heard from (N4).
+	Cold bool `cbor:",omitempty"`
 }
 
 // Config says what a Ledger works with.
@@ -116,9 +119,11 @@ func (l *Ledger) Joined() uint64 {
 }
 
 // Join makes this daemon its node's, if it is not yet. The state should be current.
-func (l *Ledger) Join() {
+// It is given the other nodes that it has heard from, each in its present incarnation.
+func (l *Ledger) Join(met ...cluster.Member) {
 	if l.Joined() == 0 {
-		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites})
+		cold := !slices.ContainsFunc(append(met, l.cfg.Self), func(m cluster.Member) bool { return l.Member(m.Node) == m })
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold})
 	}
 }
 
@@ -185,6 +190,10 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 	case n.Health == Lost:
 	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
 		t.addSites(b.Sites)
+		if b.Cold && t.Version >= GuardedSince {
+			t.suspect()
+			t.startNameSync()
+		}
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
 		t.agree()

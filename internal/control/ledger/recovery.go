@@ -35,7 +35,7 @@ func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
 // Such a copy stays as it is until an operator decides (R2).
 func (s *State) Orphaned(d *Desktop) bool {
-	return s.Version >= CheckpointsSince && d.Presence == Away && len(d.Replicas) > 0 && (s.LostSites[d.Site] || d.Site == s.Site || d.Recovery != nil)
+	return s.Version >= CheckpointsSince && d.Presence == Away && len(d.Replicas) > 0 && (s.Vanished(d.Site) || d.Site == s.Site || d.Recovery != nil)
 }
 
 // A Recovery is an operator's decision about an orphaned standby. It takes effect once the name's registrar has granted it (R3).

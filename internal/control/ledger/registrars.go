@@ -25,6 +25,8 @@ type Directory struct {
 	Founded  bool           // the first nameSync has ended
 	Departed []cluster.Site // lost since the last one ended
 	Awaited  []cluster.Site // by the one under way
+
+	Review Review `cbor:",omitzero"`
 }
 
 // Registrars returns the sites that are told wherever a name's desktop goes. Only the first may grant the name.
@@ -41,7 +43,7 @@ func (s *State) Registrar(name string) cluster.Site {
 // Grants reports whether this site has the last word on whether a name is free.
 func (s *State) Grants(name string) bool {
 	dir := s.Directory
-	if !dir.Founded || s.Registrar(name) != s.Site {
+	if !dir.Founded || s.Registrar(name) != s.Site || s.unconfirmed(name) {
 		return false
 	}
 	// A desktop that was last seen at a lost site may have moved on.
@@ -125,26 +127,41 @@ func (d *Directory) setSites(sites []cluster.Site) {
 
 func (t *txn) startNameSync() {
 	t.Directory.Awaited = slices.Clone(t.Directory.Sites)
-	t.Directory.heard(t.Site)
+	t.heard(t.Site)
 }
 
-func (d *Directory) heard(site cluster.Site) {
+func (t *txn) heard(site cluster.Site) {
+	d := &t.Directory
 	if d.Awaited = slices.DeleteFunc(d.Awaited, func(s cluster.Site) bool { return s == site }); len(d.Awaited) == 0 {
 		d.Founded, d.Departed, d.Awaited = true, nil, nil
 	}
+	if d.Review.Round != 0 {
+		t.reviewed()
+	}
 }
 
-// Roll returns, in order, the sightings of up to limit of the names that come after the given one and that a site is a registrar of.
-func (s *State) Roll(site cluster.Site, after string, limit int) []Sighting {
+// Roll returns, in order, the sightings of up to limit of the names that come after the given one:
+// those that a site is a registrar of, or for its review all.
+func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sighting {
 	var roll []Sighting
 	for _, name := range s.matching(func(d *Desktop) bool {
-		return d.Name > after && d.Presence != Unknown && slices.Contains(s.Registrars(d.Name), site)
+		return d.Name > after && d.Presence != Unknown && (all || slices.Contains(s.Registrars(d.Name), site))
 	}) {
-		if roll = append(roll, s.Desktops[name].Sighting()); len(roll) == limit {
+		d := s.Desktops[name]
+		seen := d.Sighting()
+		if d.Held {
+			seen.Epoch, seen.Deleted = d.Unproven, false
+		}
+		if roll = append(roll, seen); len(roll) == limit {
 			break
 		}
 	}
 	return roll
+}
+
+// Expecting reports whether a cutover from the site is open here, so that this one cannot yet tell it where that desktop is.
+func (s *State) Expecting(from cluster.Site) bool {
+	return len(s.matching(func(d *Desktop) bool { return d.Attempt.Inbound() && d.Attempt.From.Node.Site() == from })) > 0
 }
 
 // Enrol records a part of another site's Roll, which that site read while its directory had the given View.
@@ -153,24 +170,38 @@ type Enrol struct {
 	View uint64
 	Roll []Sighting
 	Last bool // and all the parts before it have been recorded
+
+	// Review is the Round that the roll was read for. Such a part takes effect even if it ends in ErrBusy, but for the desktops that were.
+	Review uint64 `cbor:",omitempty"`
 }
 
 func (c Enrol) apply(t *txn) error {
-	if c.View != t.Directory.View || !slices.Contains(t.Directory.Awaited, c.Site) {
+	if c.View != t.Directory.View || c.Review != t.Directory.Review.Round || !slices.Contains(t.Directory.Awaited, c.Site) {
 		return ErrStale
 	}
-	for _, seen := range c.Roll {
+	take := t.enrol
+	if c.Review != 0 {
+		take = t.weighAll
+	}
+	if err := take(c.Roll); err != nil {
+		return err
+	}
+	if c.Last {
+		t.heard(c.Site)
+	}
+	return nil
+}
+
+func (t *txn) enrol(roll []Sighting) error {
+	for _, seen := range roll {
 		if d := t.Desktop(seen.Name); d.Attempt != nil && seen.Epoch > d.Attempt.Epoch {
 			return fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		}
 	}
-	for _, seen := range c.Roll {
+	for _, seen := range roll {
 		if seen.Epoch > t.Desktop(seen.Name).Epoch {
 			_ = Learn{seen}.apply(t) // refused for a desktop that is here, or on its way, and so exists
 		}
-	}
-	if c.Last {
-		t.Directory.heard(c.Site)
 	}
 	return nil
 }

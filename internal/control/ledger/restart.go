@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -18,20 +19,23 @@ type Restart struct {
 	Silent  []cluster.Node
 	LockOut bool
 
-	// Elsewhere is where other sites run desktops. It makes up for departures that were lost. IDs are ignored.
+	// Elsewhere is where other sites run desktops. It makes up for departures that were lost.
 	Elsewhere []Sighting
 }
 
-// Left reports whether the sighting shows that a desktop has moved away, which its record does not.
+// Left reports whether the sighting shows that a desktop has moved away, which its record does not. A namesake shows nothing.
 func (s *State) Left(seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return d.Presence == Resident && seen.Site != s.Site && seen.Epoch > d.Epoch
+	return d.Presence == Resident && seen.Site != s.Site && seen.Epoch > d.Epoch && (seen.ID == d.Spec.ID || seen.ID == "")
 }
 
-// yield gives up the residents that have left.
+// yield gives up the residents that have left. Entries from before GuardedSince go by their names alone.
 func (t *txn) yield(elsewhere []Sighting) {
 	for _, seen := range elsewhere {
-		if t.Left(seen) {
+		if t.Guarded() && t.Left(seen) {
+			seen.ID = t.Desktop(seen.Name).Spec.ID
+			t.surrender(seen)
+		} else if seen.ID = ""; !t.Guarded() && t.Left(seen) {
 			_ = t.edit(seen.Name, func(d *Desktop) error {
 				d.Presence, d.Site, d.Epoch, d.Highest = Away, seen.Site, seen.Epoch, max(d.Highest, seen.Epoch)
 				d.Term, d.Attempt, d.History = store.Term{Epoch: d.Highest, Index: t.Index}, nil, History{}
@@ -45,6 +49,13 @@ func (t *txn) yield(elsewhere []Sighting) {
 // Restart changes a state that no ledger is following. No epoch is used again afterwards.
 func (s *State) Restart(r Restart, now time.Time) {
 	t := &txn{State: s, now: now}
+	if len(s.Nodes) == 0 { // every ledger has been lost, and only nodes of this release wait for an operator then
+		s.Version = s.speaks
+	}
+	if s.Guarded() {
+		t.suspect()
+		t.Directory.Review.Old = true
+	}
 	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
 		if d.Highest += epochLead; d.Recovering() { // a lost entry may have booted its epoch
 			d.renew(t.Index)
@@ -56,9 +67,11 @@ func (s *State) Restart(r Restart, now time.Time) {
 			d.Deletion.Count = t.beginCount(d.Deletion.For)
 		}
 	})
-	t.yield(r.Elsewhere)
-	t.Directory.Founded = false // a lost entry may have granted a name
-	t.startNameSync()
+	t.yield(slices.DeleteFunc(slices.Clone(r.Elsewhere), func(seen Sighting) bool { return !s.Left(seen) }))
+	t.Directory.Founded = false     // a lost entry may have granted a name
+	if len(t.Directory.Sites) > 0 { // or else the first daemon to join brings them
+		t.startNameSync()
+	}
 	for _, node := range r.Silent {
 		if r.LockOut {
 			t.setHealth(node, Lost, now)

@@ -62,6 +62,9 @@ func (s *State) count(d *Desktop, sign int) {
 	if delete(s.deleted, d.Name); sign > 0 && d.Presence == Resident && d.Deletion != nil {
 		s.deleted[d.Name] = true
 	}
+	if d.Site == Nowhere {
+		s.forgotten += sign
+	}
 	for _, node := range d.Copies() {
 		l := s.loads[node]
 		l.Copies, l.Disks = l.Copies+sign, l.Disks+int64(sign)*d.Spec.DiskBytes

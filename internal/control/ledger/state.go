@@ -66,6 +66,8 @@ type State struct {
 	loads   map[cluster.Node]Load
 	pledges map[succession]pledge
 	deleted map[string]bool // residents that have a Deletion
+
+	forgotten int // desktops that were last seen Nowhere
 }
 
 // NewState returns the state of a ledger that has no entries.

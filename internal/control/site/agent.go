@@ -117,8 +117,9 @@ type Agent struct {
 	orderRunner     *orderRunner
 	reaper          *reaper
 	asides          *asides
-	unlabelled      []Label // the first is being written
-	swept           bool    // every folder that the daemon found is in use, or on its way out
+	met             map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
+	unlabelled      []Label                         // the first is being written
+	swept           bool                            // every folder that the daemon found is in use, or on its way out
 	loans           loans
 	vitals          *vitals
 	space           ledger.Space // as last measured
@@ -136,7 +137,7 @@ type Agent struct {
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{}, removing: map[string]bool{},
-		tasks: map[string]*task{}, searches: map[uint64]*search{}, proposed: map[ledger.Command]bool{},
+		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{}, searches: map[uint64]*search{}, proposed: map[ledger.Command]bool{},
 	}
 	a.uplink.Store(new(ledger.Uplink))
 	a.copies, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
@@ -280,6 +281,9 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
 		if local {
 			a.survey.heard(from)
+			if a.joined == 0 {
+				a.met[from.Node] = from
+			}
 			a.member.Receive(from.Node, msg)
 		}
 	default:
@@ -406,7 +410,7 @@ func (a *Agent) leased(until clock.Time) {
 	}
 	a.lease = until
 	if a.joined == 0 {
-		a.ledger.Join()
+		a.ledger.Join(slices.Collect(maps.Values(a.met))...)
 		return
 	}
 	if until <= a.now() { // it has come too late to let anything run

@@ -33,6 +33,8 @@ type asideCopy struct {
 	folder string
 	epoch  cluster.Epoch
 	label  *Label // nil if it has none that can be read
+
+	standby bool // it has a checkpoint
 }
 
 func readAside(fs vfs.FS, dir, folder string) asideCopy {
@@ -43,6 +45,8 @@ func readAside(fs vfs.FS, dir, folder string) asideCopy {
 	c.Name, c.ID = SplitFolder(was)
 	c.Doubt = cmp.Or(ledger.Doubt(doubt), ledger.Unlisted)
 	c.label, _ = ReadLabel(fs, path.Join(dir, folder))
+	checkpoints, _ := fs.List(path.Join(dir, folder, "checkpoints"))
+	c.standby = len(checkpoints) > 0
 	return c
 }
 
@@ -176,9 +180,9 @@ func (s *asides) spent(c asideCopy) bool {
 		return true
 	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.ledger.Orphaned(rec):
 		return false
-	case rec.Presence == ledger.Away:
+	case rec.Presence == ledger.Away: // so it has moved with a whole disk, or this was no more than a standby
 		_, whole := s.Checkpoint(c.Name, c.ID)
-		return whole || s.ledger.Doubts(self, c.Name, c.ID) == "" && !slices.Contains(rec.Copies(), self)
+		return !c.standby || whole || !slices.Contains(rec.Copies(), self)
 	}
 	// A node that has no room for both copies cannot wait for a third replica.
 	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.ledger.Live(m) }))

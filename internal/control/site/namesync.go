@@ -1,6 +1,8 @@
 package site
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -19,6 +21,9 @@ type (
 		View  uint64
 		After string
 		Lost  []cluster.Site `cbor:",omitempty"`
+
+		// Review, unless it is zero, asks for all names, for that round of a review (N4). A site in protocol version 2 drops it, and sends the usual ones.
+		Review uint64 `cbor:",omitempty"`
 	}
 
 	// NameList answers it. A roll of fewer than maxRoll is the last.
@@ -33,6 +38,7 @@ type nameSync struct {
 	*Agent
 	alarm *loop.Alarm
 	view  uint64
+	round uint64 // of the review
 	began clock.Time
 	parts map[cluster.Site]*rollCall // nil while there is no name sync
 }
@@ -40,6 +46,7 @@ type nameSync struct {
 type rollCall struct {
 	after     string // all up to this name is in the ledger
 	proposing bool
+	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
 }
 
 // follow starts a name sync that the ledger has begun, and forgets one that it has ended.
@@ -47,8 +54,8 @@ func (m *nameSync) follow() {
 	switch dir := m.ledger.Directory; {
 	case len(dir.Awaited) == 0:
 		m.parts = nil
-	case m.parts == nil || m.view != dir.View:
-		m.view, m.began, m.parts = dir.View, m.now(), map[cluster.Site]*rollCall{}
+	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
+		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.now(), map[cluster.Site]*rollCall{}
 		m.alarm.In(0)
 	}
 }
@@ -70,7 +77,7 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.ledger.Lost()})
+		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.ledger.Lost(), m.round})
 	}
 }
 
@@ -79,9 +86,9 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost()}}
-	if q.View == answer.View && !m.ledger.Settling() {
-		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll)
+	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost(), q.Review}}
+	if q.View == answer.View && !m.ledger.Settling() && (q.Review == 0 || !m.ledger.Expecting(from.Site())) {
+		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
@@ -100,14 +107,23 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 	m.hearOfLosses(from, msg.Lost)
 	site := from.Site()
 	call := m.parts[site]
-	if call == nil || call.proposing || msg.View != m.view || msg.After != call.after || len(msg.Roll) > maxRoll {
+	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round && msg.Review != 0 || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
 	last := len(msg.Roll) < maxRoll
+	c := ledger.Enrol{Site: site, View: m.view, Roll: msg.Roll, Last: last && !call.busy, Review: m.round}
+	if c.Review != 0 {
+		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.ledger.Concerns(seen) })
+	}
 	call.proposing = true
-	m.Propose(ledger.Enrol{Site: site, View: m.view, Roll: msg.Roll, Last: last}, func(err error) {
-		if call.proposing = false; err == nil && !last && m.parts[site] == call {
-			call.after = msg.Roll[len(msg.Roll)-1].Name
+	m.Propose(c, func(err error) {
+		busy := c.Review != 0 && errors.Is(err, ledger.ErrBusy)
+		switch call.proposing = false; {
+		case err != nil && !busy, m.parts[site] != call:
+		case last:
+			*call = rollCall{}
+		default:
+			call.after, call.busy = msg.Roll[len(msg.Roll)-1].Name, call.busy || busy
 			m.ask(site)
 		}
 	})

@@ -129,7 +129,7 @@ func (s *reaper) work() {
 			s.erase(e, c)
 		}
 		for _, site := range e.Sites {
-			if leading {
+			if leading && !s.ledger.Desktop(e.Name).Held {
 				s.sendSite(site, c.turn, Purge{e.Sighting})
 			}
 		}

@@ -69,7 +69,9 @@ func (e *task) run() {
 		e.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
 	}
 	for _, site := range rec.Tell {
-		e.sendSite(site, e.turn, Notice{rec.Sighting()})
+		if !rec.Held {
+			e.sendSite(site, e.turn, Notice{rec.Sighting()})
+		}
 	}
 	if claim, ok := e.claim(e.name); ok {
 		e.sendSite(e.ledger.Registrar(e.name), e.turn, claim)

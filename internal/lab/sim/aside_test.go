@@ -153,3 +153,18 @@ func TestADamagedLastCopyOutlastsASalvage(t *testing.T) {
 		require.Len(s, last.aside(s.d), 1)
 	})
 }
+
+func TestARestoredSiteDoesNotRunADesktopThatHasLeft(t *testing.T) {
+	play(t, func(s stage) {
+		s.doubtful = true
+		backups := s.backups()
+		s.tour("b")
+		s.run(soon)
+		s.powerCut("a", func(n *node) { n.fs = backups[n] })
+		s.keepsWriting(2 * soon)
+		s.runsOn("b", 0)
+		require.NotEmpty(s, s.node("a/1").aside(s.d))
+		s.tour("a")
+		s.neverRebooted()
+	})
+}

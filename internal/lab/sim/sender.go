@@ -81,7 +81,7 @@ func (s *sender) copy() {
 		return
 	}
 	s.After(roundRepeat, s.copy)
-	if s.departure != nil || !rec.Started {
+	if s.departure != nil || !rec.Started || rec.Held && move.To != s.site {
 		return
 	}
 	if s.tries++; s.move != move.ID || s.tries > roundTries {

@@ -36,6 +36,9 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 	if err := state.Pause.Err(state.Site); err != nil && record.Attempt == nil {
 		held = err.Error()
 	}
+	if err, m := state.ErrIfHeld(record), record.Pending(); err != nil && record.Attempt == nil && (m == nil || m.To != state.Site) {
+		held = cmp.Or(held, err.Error())
+	}
 	if m := record.Pending(); m != nil {
 		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held}}
 	}

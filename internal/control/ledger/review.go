@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// Nowhere stands for a site in the sighting of a desktop that its own site's ledger has forgotten. Such a desktop is lost, as with a site (R2).
+const Nowhere cluster.Site = "(forgotten)"
+
+// A Review is a name sync in which a ledger that may be old compares all its records with those of every other site (N4).
+// That is one that was forced, or whose nodes have all restarted, and so may all have been restored.
+type Review struct {
+	Round uint64 // tells its answers from those to an earlier one; zero while there is none
+	Old   bool   `cbor:",omitempty"` // the ledger is known to have lost entries, and its epochs have been lifted
+
+	// Missing has the latest sighting here of each desktop that the ledger lacks.
+	// A site that had answered before one was added may know better, so all are asked Again.
+	Missing map[string]Sighting `cbor:",omitempty"`
+	Again   bool                `cbor:",omitempty"`
+}
+
+// Vanished reports whether a desktop that was last seen at the site is lost.
+func (s *State) Vanished(at cluster.Site) bool {
+	return s.LostSites[at] || at == Nowhere && s.Guarded()
+}
+
+// Forgotten reports whether the ledger has any desktop as last seen Nowhere.
+func (s *State) Forgotten() bool { return s.forgotten > 0 }
+
+// ErrIfHeld says why no other site may be told of a desktop, or sent it, for now.
+func (s *State) ErrIfHeld(d *Desktop) error {
+	if !d.Held {
+		return nil
+	}
+	return fmt.Errorf("site %s has restarted, and waits for %v to confirm that it still owns the desktop", s.Site, s.Directory.Awaited)
+}
+
+// unconfirmed reports whether a review has yet to show that the ledger knows all that became of a name.
+// The name's registrars would know, but a ledger that has lost entries trusts nothing less than every site's word.
+func (s *State) unconfirmed(name string) bool {
+	dir := s.Directory
+	return dir.Review.Round != 0 && (dir.Review.Old || slices.ContainsFunc(s.Registrars(name), func(site cluster.Site) bool { return slices.Contains(dir.Awaited, site) }))
+}
+
+// suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
+func (t *txn) suspect() {
+	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) { d.Unproven, d.Held = d.Sighting().Epoch, true })
+	t.Directory.Review.Round = max(t.Index, t.Directory.Review.Round+1)
+}
+
+// lift follows the proof that entries were lost, which may have used any of the next epochs.
+func (t *txn) lift() {
+	if t.Directory.Review.Old {
+		return
+	}
+	t.Directory.Review.Old = true
+	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
+		d.Highest, d.Held = d.Highest+epochLead, d.Unproven != 0
+		if d.Presence == Resident && !d.Started && d.Attempt == nil {
+			d.renew(t.Index)
+		}
+	})
+}
+
+// Concerns reports whether a sighting from a review is worth a place in the ledger.
+func (s *State) Concerns(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven {
+		return true
+	}
+	return seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
+}
+
+func (t *txn) weighAll(roll []Sighting) (err error) {
+	for _, seen := range roll {
+		if !t.weigh(seen) {
+			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
+		}
+	}
+	return err
+}
+
+// weigh takes in one sighting. It reports false if that must wait for an attempt's verdict.
+func (t *txn) weigh(seen Sighting) bool {
+	d := t.Desktop(seen.Name)
+	same, here := seen.ID == d.Spec.ID, seen.Site == t.Site && !seen.Deleted
+	switch {
+	case d.Attempt != nil && t.LostSites[d.Attempt.To.Site()]: // whose doubt has a question of its own
+	case d.Attempt != nil && (seen.Epoch > d.Attempt.Epoch || d.Unproven != 0 && seen.Epoch > d.Unproven && !here):
+		return false
+	case d.Unproven == 0 || seen.Epoch <= d.Unproven || t.LostSites[seen.Site] && seen.Epoch <= d.Outranks:
+		t.compare(seen)
+	case same && here:
+		if d.Held || seen.Epoch > d.Sighting().Epoch { // or it is news that this ledger has sent since
+			t.outrank(seen)
+		}
+	case d.Presence == Deleted && (!same || seen.Deleted):
+		t.compare(seen)
+	default:
+		t.lift()
+		t.surrender(seen)
+	}
+	return true
+}
+
+// compare takes in a sighting of a desktop that the ledger does not own.
+func (t *txn) compare(seen Sighting) {
+	d, r := t.Desktop(seen.Name), &t.Directory.Review
+	known, missing := r.Missing[seen.Name]
+	awaited := t.Claims[seen.Name].ID == seen.ID || d.Recovery != nil || d.Attempt != nil
+	switch {
+	case seen.Epoch <= d.Sighting().Epoch || d.Presence == Resident:
+	case seen.Site != t.Site || seen.Deleted:
+		_ = Learn{seen}.apply(t) // refused for a desktop that is on its way, and so exists
+	case !awaited && seen.Epoch > known.Epoch:
+		t.lift()
+		if r.Missing == nil {
+			r.Missing = map[string]Sighting{}
+		}
+		r.Missing[seen.Name], r.Again = seen, r.Again || !missing
+	}
+}
+
+// outrank makes the ledger's word on a desktop that has stayed later than what other sites have heard from its lost entries.
+func (t *txn) outrank(seen Sighting) {
+	t.lift()
+	_ = t.edit(seen.Name, func(d *Desktop) error {
+		d.Unproven, d.Highest = seen.Epoch, max(d.Highest, seen.Epoch)+1
+		d.Outranks = d.Highest
+		t.announce(d)
+		return nil
+	})
+}
+
+// surrender gives up a desktop that had left, or ended, in entries that were lost. Its nodes set its disk aside, unless it was erased.
+func (t *txn) surrender(seen Sighting) {
+	old := t.Desktop(seen.Name)
+	if seen.Deleted && seen.Site != t.Site && seen.Epoch-max(old.Unproven, 1) > epochLead/2 {
+		seen.ID = "" // it may have been a stale twin that was erased
+	}
+	if !seen.Deleted && seen.ID == old.Spec.ID { // what was ordered here since was not for the real one
+		t.amend(seen.Name, seen.ID, func(e *Erasure) { e.Sites = nil })
+	}
+	_ = t.edit(seen.Name, func(d *Desktop) error {
+		d.Stale = slices.Concat(d.Former, d.Copies())
+		d.vacate()
+		d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
+		d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}
+		return nil
+	})
+	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
+	t.compare(seen)
+}
+
+// reviewed follows a site's answer, and ends the review after the last.
+func (t *txn) reviewed() {
+	dir := &t.Directory
+	if r := &dir.Review; len(dir.Awaited) == 0 && r.Again {
+		r.Round, r.Again = r.Round+1, false
+		t.startNameSync()
+	} else if len(dir.Awaited) == 0 {
+		missing := r.Missing
+		*r = Review{}
+		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 }, func(d *Desktop) { d.Unproven, d.Held = 0, false })
+		for _, name := range slices.Sorted(maps.Keys(missing)) {
+			t.disown(missing[name])
+		}
+	} else {
+		t.editAll(func(d *Desktop) bool { return d.Held && !t.unconfirmed(d.Name) }, func(d *Desktop) { d.Held = false })
+	}
+}
+
+// disown tells every site that a desktop which was last seen here is lost, so that it can be recovered from a standby, or its name used again.
+func (t *txn) disown(seen Sighting) {
+	if d := t.Desktop(seen.Name); d.Sighting().Epoch >= seen.Epoch {
+		return
+	}
+	seen.Site, seen.Epoch = Nowhere, seen.Epoch+epochLead
+	if t.edit(seen.Name, func(d *Desktop) error {
+		err := d.learn(seen)
+		d.Tell = slices.DeleteFunc(slices.Clone(t.Directory.Sites), func(site cluster.Site) bool { return site == t.Site })
+		return err
+	}) == nil {
+		t.note(Event{Action: "desktop.forgotten", Subject: seen.Name, Detail: "it was at this site in entries that the ledger has lost: see 'driftdesk desktop recover'"})
+	}
+}

@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
+	w := twoSites(t)
+	leaver := w.idle("leaver").open(baseImage(baseKey))
+	visitor := w.idle("visitor").open(baseImage(baseKey))
+	w.idle("erased")
+	move(visitor.desktop, west)
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, w.Snapshot(node))
+	}
+	move(leaver.desktop, west)
+	leaver.scribble()
+	visitor.scribble()
+	move(visitor.desktop, north)
+	w.must("desktop", "delete", "erased", "--keep", "0")
+	w.eventually(func(c *assert.CollectT) {
+		kept, _ := filepath.Glob(filepath.Join(w.nodes[desk].DataDir, "desktops", "visitor.*", "checkpoints", "*", "manifest"))
+		assert.NotEmpty(c, kept)
+	})
+	w.whole()
+
+	w.hit(w.Rollback, w.Nodes(north)...)()
+	w.alarm(north, `has set aside .*leaver \(at west\)`)
+	w.alarm(west, "desktop recover.*visitor")
+	require.NotRegexp(t, "leaver|erased", w.must("desktop", "list", "--site", "north"))
+	leaver.compare()
+	require.Contains(t, w.fails(refused, "desktop", "create", "visitor", "--image", "base", "--site", "north", "--memory", "1MiB"), "desktop recover visitor")
+	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes"))
+	visitor.open(visitor.want).compare()
+}
