@@ -47,7 +47,7 @@ func (v view) state() apiv1.DesktopState {
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:
 		return apiv1.DesktopState_DESKTOP_STATE_STARTING
-	case running:
+	case running && v.HeldUp() == "":
 		return apiv1.DesktopState_DESKTOP_STATE_RUNNING
 	}
 	return apiv1.DesktopState_DESKTOP_STATE_HELD
@@ -68,7 +68,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
-		PoweredOff: v.PoweredOff,
+		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(),
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
 		d.Cpus = uint32(qemu.CPUs(v.Spec.Args))

@@ -102,6 +102,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			}
 			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
 		}
+		if cause := d.HeldUp(); cause != "" {
+			troubles.add("disk requests wait for "+cause, d.Name)
+		}
 		if d.Crowded && d.Heir == "" {
 			lacked := "the memory"
 			if !state.CanRun(d.Host.Node, d.Spec) {

@@ -117,7 +117,8 @@ func describeAsker(m *apiv1.Move) string {
 func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	facts := [][]string{
 		{"name", d.GetName()},
-		{"state", show.State(d.GetState()) + either(d.GetPoweredOff(), " (its guest powered off)", "")},
+		{"state", show.State(d.GetState()) + either(d.GetPoweredOff(), " (its guest powered off)", "") +
+			either(d.GetDiskWaitsFor() == "", "", " (its disk requests wait for "+d.GetDiskWaitsFor()+")")},
 		{"user", d.GetUser()},
 		{"site", d.GetSite()},
 		{"home", d.GetHomeSite()},

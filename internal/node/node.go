@@ -259,7 +259,7 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter,
+		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
@@ -313,6 +313,11 @@ func (n *node) changed(d *ledger.Desktop) {
 	n.mail.link.SetSlowPort(n.site.Agent.State().SlowPort(n.cfg.Name))
 	n.mover.Changed(d)
 	n.shelf.Changed(n.site.Agent.State(), d)
+}
+
+func (n *node) remaining(name string) (int64, bool) {
+	p, ok := n.mover.Progress(name)
+	return p.BytesLeft, ok && p.BytesSent > 0
 }
 
 func (n *node) erase(ctx context.Context, e ledger.Erasure) error {

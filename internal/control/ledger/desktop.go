@@ -109,6 +109,8 @@ type Desktop struct {
 	Rot       store.RotError `cbor:",omitzero"`
 	Forfeited bool           `cbor:",omitempty"`
 
+	Holdup Holdup `cbor:",omitzero"`
+
 	// Stopped means that Epoch has a disk and no process.
 	Stopped bool
 

@@ -140,6 +140,9 @@ func (t *txn) setHealth(node cluster.Node, health Health, since time.Time) {
 		t.abandon()
 		t.agree()
 	}
+	if health == Up && t.Version >= GuardedSince { // a node whose disk has filled may have been down as it said so
+		t.relieve(node)
+	}
 	t.touch(node, func(d *Desktop) {
 		if health >= Gone {
 			d.revoke(node, since, "its node fell silent")

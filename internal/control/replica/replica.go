@@ -61,6 +61,9 @@ type Config struct {
 	// MaySpill reports whether the node's next daemon is sure to read spills.
 	MaySpill func() bool
 
+	// Leaving reports whether the desktop is paused for a move, which waits for the writes in flight.
+	Leaving func() bool
+
 	// Frozen reports whether the replica must stay as it is for now. Writers are asked to wait.
 	Frozen func() bool
 
@@ -108,6 +111,7 @@ type Replica struct {
 	repairs map[page.Number]*repair
 	lost    *store.RotError // one of them
 	relapses
+	reads reads
 }
 
 // A change is one Append to the store.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -26,12 +28,19 @@ const (
 	maxSpilled     = 32 << 20
 	maxNodeSpilled = 256 << 20
 
+	// leavingSpilled is added to the first for a desktop that is paused to move away, and four times that to the second.
+	leavingSpilled = 32 << 20
+
+	// Each file takes whole pages and an inode, so one of fewer bytes is written again with the next writes.
+	smallSpill = 64 << 10
+
 	spillFormat = 1 // the first byte of a file
 )
 
 // Spills is where a node's replicas spill. It must be empty at the start of an incarnation.
 type Spills struct {
 	FS    vfs.FS // whose syncs cost nothing
+	Limit int    // for one replica; zero for maxSpilled
 	bytes int
 }
 
@@ -49,8 +58,8 @@ type spilledWrite struct {
 
 // A spillFile is named by its last write, so that names sort as the writes do.
 type spillFile struct {
-	last store.Position
-	size int
+	after, last store.Position
+	size        int // that it takes of memory
 }
 
 func (f spillFile) path(dir string) string {
@@ -127,21 +136,42 @@ func (r *Replica) unstage(synced []change) {
 	r.shown = nil
 }
 
-// spill raises Held to the end of the queue, if it can.
-func (r *Replica) spill() {
-	if r.spilling || r.err != nil || r.spilledBytes >= maxSpilled || r.cfg.Spills.bytes >= maxNodeSpilled || !r.cfg.MaySpill() {
-		return
+func (r *Replica) hasSpillRoom() bool {
+	more := 0
+	if r.cfg.Leaving() {
+		more = leavingSpilled
 	}
-	s, file := spill{After: r.Held()}, spillFile{}
-	for _, c := range r.queue {
-		switch {
-		case c.position == nil && len(c.written()) > 0:
-			return // part of a copy from an earlier writer, which has no position to be replayed by
-		case c.position != nil && c.position.Compare(s.After) > 0:
+	return r.spilledBytes < cmp.Or(r.cfg.Spills.Limit, maxSpilled)+more && r.cfg.Spills.bytes < maxNodeSpilled+4*more
+}
+
+// spillAfterPosition returns the queue's writes that follow a position, or none if they cannot be replayed.
+func (r *Replica) spillAfterPosition(after store.Position) spill {
+	s := spill{After: after}
+	for _, c := range slices.Backward(r.queue) {
+		if c.position == nil && len(c.written()) > 0 {
+			return spill{} // part of a copy from an earlier writer, which has no position to be replayed by
+		} else if c.position != nil && c.position.Compare(after) <= 0 {
+			break
+		} else if c.position != nil {
 			s.Writes = append(s.Writes, spilledWrite{*c.position, c.opening, c.blocks})
-			file = spillFile{*c.position, file.size + sizeOf(c.blocks)}
 		}
 	}
+	slices.Reverse(s.Writes)
+	return s
+}
+
+// spill raises Held to the end of the queue, if it can.
+func (r *Replica) spill() {
+	if r.spilling || r.err != nil || r.lastPosition() == r.Held() || !r.hasSpillRoom() || !r.cfg.MaySpill() {
+		return
+	}
+	file := spillFile{after: r.Held(), last: r.lastPosition()}
+	var small []spillFile // that this one replaces
+	if n := len(r.files); n > 0 && r.files[n-1].size < smallSpill && r.files[n-1].last == file.after {
+		small = slices.Clone(r.files[n-1:])
+		file.after = slices.MaxFunc([]store.Position{small[0].after, r.stamp.Position}, store.Position.Compare)
+	}
+	s := r.spillAfterPosition(file.after)
 	if len(s.Writes) == 0 {
 		return
 	}
@@ -149,8 +179,13 @@ func (r *Replica) spill() {
 	r.spilling = true
 	var err error
 	r.cfg.Loop.Go(func() {
+		data := wire.Append([]byte{spillFormat}, s)
+		file.size = (page.Count(int64(len(data))) + 1) * page.Size
 		if err = r.cfg.Spills.FS.MkdirAll(r.cfg.SpillDir); err == nil {
-			err = vfs.WriteFile(r.cfg.Spills.FS, file.path(r.cfg.SpillDir), wire.Append([]byte{spillFormat}, s))
+			err = vfs.WriteFile(r.cfg.Spills.FS, file.path(r.cfg.SpillDir), data)
+		}
+		if err == nil {
+			r.removeSpills(small)
 		}
 	}, func() {
 		if err != nil {
@@ -158,7 +193,10 @@ func (r *Replica) spill() {
 			r.cfg.Loop.After(retryDisk, r.endSpilling)
 			return
 		}
-		r.files = append(r.files, file)
+		for _, f := range small {
+			r.countSpilled(-f.size)
+		}
+		r.files = append(r.files[:len(r.files)-len(small)], file)
 		r.countSpilled(file.size)
 		r.setMark()
 		r.endSpilling()
@@ -179,11 +217,14 @@ func (r *Replica) unspill() {
 	for _, f := range synced {
 		r.countSpilled(-f.size)
 	}
-	r.cfg.Loop.Go(func() {
-		for _, f := range synced {
-			_ = r.cfg.Spills.FS.Remove(f.path(r.cfg.SpillDir))
-		}
-	}, r.endSpilling)
+	r.cfg.Loop.Go(func() { r.removeSpills(synced) }, r.endSpilling)
+}
+
+// removeSpills blocks.
+func (r *Replica) removeSpills(files []spillFile) {
+	for _, f := range files {
+		_ = r.cfg.Spills.FS.Remove(f.path(r.cfg.SpillDir))
+	}
 }
 
 func (r *Replica) countSpilled(bytes int) {

@@ -60,6 +60,7 @@ type Writer struct {
 
 type write struct {
 	position store.Position
+	began    clock.Time
 	done     func(error)
 }
 
@@ -147,7 +148,7 @@ func (w *Writer) Copying() bool {
 func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 	w.position.Seq++
 	position := w.position
-	w.writes = append(w.writes, write{position, done})
+	w.writes = append(w.writes, write{position, w.r.cfg.Loop.Now(), done})
 	w.r.enqueue(change{blocks: blocks, position: &position, opening: position.Seq == 1 && len(blocks) == 0, more: more, done: func() {
 		w.synced = position
 		w.advance()
@@ -183,6 +184,9 @@ func (w *Writer) SetPeers(peers []Peer) {
 	}
 	w.advance()
 }
+
+// Advance looks again at the writes that wait.
+func (w *Writer) Advance() { w.late.In(0) }
 
 // advance acknowledges the writes that it can, and takes the next step of a listing.
 func (w *Writer) advance() {

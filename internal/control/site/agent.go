@@ -59,6 +59,7 @@ type Config struct {
 	// MarkDir, beside it, says how far the ledger and each replica have come.
 	SpillFS           vfs.FS
 	SpillDir, MarkDir string
+	SpillLimit        int // bytes for one desktop; zero for the default
 
 	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
 	Intact  bool
@@ -81,6 +82,9 @@ type Config struct {
 
 	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
 	Rest func(took time.Duration) time.Duration
+
+	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
+	Remaining func(name string) (bytes int64, ok bool)
 
 	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
 	Admitted func()
@@ -129,6 +133,7 @@ type Agent struct {
 
 	announceAlarm *loop.Alarm
 	stalls        stallQueue
+	holdups       holdups
 	proposed      map[ledger.Command]bool // by proposeOnce, and not yet applied
 	uplink        atomic.Pointer[ledger.Uplink]
 }
@@ -153,7 +158,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err := cfg.FS.MkdirAll(a.desktopsDir()); err != nil {
 		return nil, err
 	}
-	if a.spills.FS = cfg.SpillFS; !cfg.Intact {
+	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {
 		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {
 			return nil, err
 		}
@@ -320,6 +325,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case health.Ping, health.Pong:
 		if local {
 			a.vitals.monitor.Receive(from.Node, msg)
+		}
+	case Sound, Sounding, Sounded:
+		if local {
+			a.soundingCame(from.Node, msg)
 		}
 	case Read:
 		a.read(from.Node, msg)

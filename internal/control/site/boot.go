@@ -49,6 +49,7 @@ func (d *desktop) syncBoot() {
 		return
 	}
 	d.reportRot()
+	defer d.reportHoldup()
 	w := d.writer()
 	writable := w != nil && w.Term() == d.opened
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded

@@ -82,6 +82,9 @@ func (d *desktop) syncDisk() {
 		d.disk.held = d.disk.held[1:]
 		r.run(w)
 	}
+	if w := d.writer(); w != nil && !w.Drained() && d.departure != nil && d.departure.frozen {
+		w.Advance() // writes that wait for this node's disk may now be spilled
+	}
 }
 
 // writesBlocked reports whether the disk must stay as it was at the pause (M3).

@@ -111,7 +111,9 @@ func (h *Handle) Until(ctx context.Context, name string, ok func(*ledger.Desktop
 // ReadReplica calls read on the replica's store, and again each time that a rotten block has been repaired.
 func (h *Handle) ReadReplica(ctx context.Context, r *replica.Replica, read func(*store.Store) error) error {
 	for {
+		ended := r.Reading()
 		err := read(r.Store())
+		ended()
 		rot, ok := errors.AsType[*store.RotError](err)
 		if !ok {
 			return err

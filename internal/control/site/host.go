@@ -118,6 +118,7 @@ func (d *desktop) retire() {
 	if d.retiring != nil {
 		d.retiring.Kill()
 	}
+	d.holdups.progressed = d.now()
 	d.retiring, d.machine, d.retireBy = d.machine, nil, d.now().Add(retireWithin)
 	d.retiring.Lease(0)
 	d.retiring.Retire()

@@ -65,7 +65,7 @@ func (w *failureDetector) leased() {
 
 func (w *failureDetector) beat() {
 	a := w.a
-	beat, up := Heartbeat{Joined: a.joined, Sick: a.DiskError() != nil}, a.ledger.Live(a.cfg.Self)
+	beat, up := Heartbeat{Joined: a.joined, Sick: a.sick()}, a.ledger.Live(a.cfg.Self)
 	for _, node := range a.cfg.Roster.Nodes(a.site()) {
 		if node == a.member.Leader() || !up {
 			a.Send(node, beat)

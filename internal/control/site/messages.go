@@ -21,7 +21,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{},
 
-	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 48: health.Ping{}, 49: health.Pong{},
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
 	58: ListNames{}, 59: NameList{},
@@ -46,7 +46,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
 		return wan.Control
-	case replica.Message, Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
+	case Sounding, replica.Message, Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed:
 		return wan.Relayed

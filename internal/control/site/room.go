@@ -25,9 +25,10 @@ const (
 
 // room is the part of a desktop that holds its writes back from a disk that is nearly full.
 type room struct {
-	rationed     int64      // bytes written since a disk that it needs ran short
-	crampedUntil clock.Time // a write waits for this node's disk, although a peer's has room
-	pausing      chan struct{}
+	rationed      int64      // bytes written since a disk that it needs ran short
+	crampedUntil  clock.Time // a write waits for this node's disk, although a peer's has room
+	roomlessUntil clock.Time // a write waits for any
+	pausing       chan struct{}
 }
 
 // AwaitRoom waits until the replicas have room for a write of the given bytes, or the epoch is over.
@@ -96,6 +97,7 @@ func (d *desktop) fits(own ledger.Space, bytes int64) bool {
 		d.reconcile() // which ends the time of an earlier wait
 		d.crampedUntil = d.now().Add(time.Second)
 	}
+	d.roomlessUntil = d.now().Add(time.Second)
 	return false
 }
 

@@ -21,14 +21,14 @@ type stall struct {
 // timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
 func (d *desktop) timeStall() {
 	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
-	d.failingSince = d.since(d.failingSince, d.replica != nil && (d.replica.Err() != nil || d.replica.Unreadable()) || d.cramped())
+	d.failingSince = d.since(d.failingSince, d.ownDiskFails())
 	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
 }
 
 // resigning gives the desktop up if this node cannot write its disk, and the peers could.
 func (d *desktop) resigning() bool {
 	rec, failing := d.record, d.failingSince != 0
-	if !failing && d.shunning() {
+	if d.sound(); !failing && d.shunning() {
 		return false
 	}
 	if slices.ContainsFunc(rec.Replicas, func(m cluster.Member) bool { return m != d.cfg.Self && !d.ledger.Live(m) }) {
@@ -36,10 +36,10 @@ func (d *desktop) resigning() bool {
 	}
 	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}
 	switch {
-	case failing && d.now().Sub(d.failingSince) >= d.cfg.FailoverAfter:
+	case failing && d.now().Sub(d.failingSince) >= d.cfg.FailoverAfter && !d.awaitsDrain():
 		resign.For = d.now().Sub(d.failingSince)
-	case !failing && d.shunnedSince != 0 && rec.Joining == "" && len(rec.Shunned) >= ledger.Replication:
-		// Spares are as silent as the peers, so the fault is most likely this node's.
+	case !failing && d.shunnedSince != 0 && rec.Joining == "" && (len(rec.Shunned) >= ledger.Replication || d.alone()):
+		// Spares are as silent as the peers, or the peers hear each other, so the fault is most likely this node's.
 		resign.For, resign.Isolated = d.now().Sub(d.shunnedSince)+d.cfg.FailoverAfter, true
 	default:
 		return false

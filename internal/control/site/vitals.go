@@ -90,6 +90,11 @@ func (v *vitals) report(ailment ledger.Ailment) {
 		return
 	}
 	self := v.cfg.Self.Node
+	if v.followHoldups(); ailment.Cause != ledger.SlowDisk || ailment.Shared {
+		v.holdups.urgent = false
+	} else if v.holdups.urgent {
+		ailment.Lasting = true
+	}
 	if !v.proposing && ailment != v.ledger.Nodes[self].Ailment {
 		if ailment.Cause == "" {
 			v.cfg.Log.Info("this node has recovered")

@@ -280,7 +280,7 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 			to++
 		}
 		if to > from {
-			if err := d.readImage(ctx, first+page.Number(from), buf[from*page.Size:to*page.Size]); err != nil {
+			if err := d.readImage(ctx, r.Reading, first+page.Number(from), buf[from*page.Size:to*page.Size]); err != nil {
 				return err
 			}
 			from = to
@@ -289,8 +289,10 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 	return nil
 }
 
-func (d *Disk) readImage(ctx context.Context, first page.Number, buf []byte) error {
+func (d *Disk) readImage(ctx context.Context, reading func() (ended func()), first page.Number, buf []byte) error {
+	ended := reading()
 	err := d.image.Read(first, buf)
+	ended()
 	if _, corrupt := errors.AsType[*image.CorruptError](err); !corrupt {
 		return err
 	}

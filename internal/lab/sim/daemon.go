@@ -65,12 +65,20 @@ func openDaemon(n *node) (*daemon, error) {
 	d.agent, err = site.Open(site.Config{
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
 		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
-		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks",
-		Intact: n.witness, Adopted: adopted,
+		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
+		Remaining: d.remaining,
+		Intact:    n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		Served: n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
 	return d, err
+}
+
+func (d *daemon) remaining(name string) (int64, bool) {
+	if d.w.remaining == nil {
+		return 0, false
+	}
+	return d.w.remaining(name)
 }
 
 func (d *daemon) Now() clock.Time { return d.clock() }

@@ -25,6 +25,7 @@ type config struct {
 	sites         []int // the number of nodes in each
 	failoverAfter time.Duration
 	snapshotEvery uint64
+	spillLimit    int           // bytes for one desktop; zero for the default
 	slowSyncs     float64       // the share of disk jobs that may take up to maxSync
 	think         time.Duration // the longest that a guest waits between disk requests; zero for guests that make none
 	room          int           // the desktops that a node has memory for; zero for ample
@@ -34,6 +35,8 @@ type config struct {
 }
 
 type world struct {
+	remaining func(name string) (int64, bool) // what each move says that it has yet to send; may be nil
+
 	config
 	rand   *rand.Rand
 	trace  io.Writer // may be nil

@@ -1,0 +1,124 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// A request that waits for the disk leads somewhere (X8): to an alarm, then to a drain if this node's disk is at fault,
+// and to a failover only once that drain has stopped making progress.
+
+// heldAfter is how long requests wait before the site hears of it. It outlasts an election.
+const heldAfter = 2 * time.Second
+
+// holdups is a node's view of its desktops' waits.
+type holdups struct {
+	progressed clock.Time // when the node's drain last did
+	urgent     bool       // requests have waited for this node's disk alone since it began to ail
+}
+
+// holdup is the part of a desktop that follows its own.
+type holdup struct {
+	heldSince clock.Time // zero while nothing waits
+	move      string     // of a drain
+	least     int64      // that it has had left to send
+}
+
+// ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
+func (d *desktop) ownDiskFails() bool {
+	r := d.replica
+	shared := d.ledger.Nodes[d.cfg.Self.Node].Ailment.Shared
+	return d.cramped() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung() && !shared)
+}
+
+// waitsFor names what the desktop's requests wait for, if they do.
+func (d *desktop) waitsFor() string {
+	self, w := d.cfg.Self.Node, d.writer()
+	switch {
+	case d.cramped():
+		return "room on the disk of " + string(self)
+	case d.now() < d.roomlessUntil:
+		return "room on the disks of its replicas"
+	case d.ownDiskFails():
+		return "the disk of " + string(self)
+	case w == nil || w.Waiting() < time.Second:
+		return ""
+	}
+	var names []string
+	for _, n := range slices.Sorted(slices.Values(d.otherReplicas())) {
+		names = append(names, string(n))
+	}
+	if d.peersInTouch() {
+		return fmt.Sprintf("the network port of %s, whose writes reach neither %s; check its MTU", self, strings.Join(names, " nor "))
+	}
+	return fmt.Sprintf("a second copy, which %s cannot yet make on %s", self, strings.Join(names, " or "))
+}
+
+// followHoldups is called several times a second. Nothing else wakes a desktop whose disk does not answer.
+func (a *Agent) followHoldups() {
+	var held []string
+	for name, d := range a.desktops {
+		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
+			held = append(held, name)
+		}
+	}
+	slices.Sort(held)
+	for _, name := range held {
+		if d := a.desktops[name]; d != nil {
+			d.noteProgress()
+			d.reconcile()
+		}
+	}
+}
+
+// reportHoldup keeps the ledger up to date with what the desktop waits for.
+func (d *desktop) reportHoldup() {
+	cause := d.waitsFor()
+	if d.heldSince = d.since(d.heldSince, cause != ""); d.now().Sub(d.heldSince) < heldAfter {
+		return
+	}
+	if d.replica != nil && (d.replica.Hung() || d.replica.Unreadable()) {
+		d.holdups.urgent = true
+	}
+	if cause != d.record.HeldUp() && d.ledger.Version >= ledger.GuardedSince {
+		d.propose(ledger.SetHoldup{Name: d.name, Holdup: ledger.Holdup{Epoch: d.record.Epoch, Cause: cause}})
+	}
+}
+
+// noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.
+func (d *desktop) noteProgress() {
+	m := d.record.Pending()
+	if m == nil || m.Drain >= ledger.Replication || d.cfg.Remaining == nil {
+		return
+	}
+	if left, ok := d.cfg.Remaining(d.name); ok && (m.ID != d.move || left < d.least) {
+		d.move, d.least, d.holdups.progressed = m.ID, left, d.now()
+	}
+}
+
+// awaitsDrain reports whether the desktop may yet leave with its memory.
+func (d *desktop) awaitsDrain() bool {
+	at := d.holdups.progressed
+	return d.machine != nil && d.ledger.Draining(d.cfg.Self.Node) && at != 0 && d.now().Sub(at) < d.cfg.FailoverAfter
+}
+
+// sick reports whether the site should give up on this node's disk. One that is only too full for others' desktops
+// is ailing for that already, and must stay up for its own to be moved.
+func (a *Agent) sick() bool {
+	if a.member.DiskError() != nil {
+		return true
+	}
+	for _, err := range a.failing {
+		if !errors.Is(err, syscall.ENOSPC) || !a.space.Short() || a.ledger.Load(a.cfg.Self.Node).Desktops == 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+)
+
+const never = time.Hour // for a sync
+
+// smallSpills is a world in which one spill is all that a host may be ahead of its disk.
+var smallSpills = config{sites: []int{3, 3}, failoverAfter: 2 * shortFailover, spillLimit: 1}
+
+// hangs hangs the host's disk, and waits for the site to hear what that does.
+func (s stage) hangs() *fault {
+	s.stormy = true
+	f := s.node("a/1").slowDisk(never)
+	s.until("the site hears that writes wait", 2*soon, func() bool { return s.d.record.HeldUp() == "the disk of a/1" })
+	return f
+}
+
+func TestADesktopWhoseHostsDiskHangs(t *testing.T) {
+	t.Run("is moved with its memory", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			s.hangs()
+			s.until("it leaves", soon, func() bool { return s.d.record.Host.Node != "a/1" })
+			s.keepsWriting(soon)
+			require.Empty(s, s.d.record.HeldUp())
+			s.neverRebooted()
+		})
+	})
+	t.Run("boots elsewhere if it cannot be moved", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			s.command("a", pause(true, wall(s.now), "a"))
+			s.hangs()
+			end := s.node("a/1").afflict()
+			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
+			end()
+			s.keepsWriting(time.Second)
+		})
+	})
+	t.Run("goes on where it is if the disk comes back", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			s.command("a", pause(true, wall(s.now), "a"))
+			s.hangs().heal()
+			s.keepsWriting(s.failoverAfter + soon)
+			require.Empty(s, s.d.record.HeldUp())
+			s.neverRebooted()
+		})
+	})
+	t.Run("boots elsewhere if a read never ends", func(t *testing.T) {
+		play(t, func(s stage) {
+			host := s.node("a/1")
+			defer host.afflict()()
+			host.daemon.agent.Replica(s.d.name).Reading()
+			require.NotEqual(s, host, s.failsOver("a"))
+		})
+	})
+}
+
+func TestDisksThatAllHangRebootNobody(t *testing.T) {
+	playOn(t, smallSpills, *plays, func(s stage) {
+		s.stormy = true
+		for _, n := range s.site("a") {
+			n.slowDisk(never)
+		}
+		s.run(3 * s.failoverAfter)
+		s.rest()
+		s.neverRebooted()
+	})
+}
+
+func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
+	slowDrain := func(s stage, left func() int64) (end func()) {
+		s.remaining = func(string) (int64, bool) { return left(), true }
+		stop := lose[round](s).stop
+		s.hangs()
+		return stop
+	}
+	t.Run("slow", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			end := slowDrain(s, func() int64 { return int64(never - s.now) })
+			s.run(3 * s.failoverAfter)
+			end()
+			s.until("it leaves", 2*soon, func() bool { return s.d.record.Host.Node != "a/1" })
+			s.neverRebooted()
+		})
+	})
+	t.Run("stuck", func(t *testing.T) {
+		playOn(t, smallSpills, *plays, func(s stage) {
+			defer s.node("a/1").afflict()()
+			slowDrain(s, func() int64 { return 1 })
+			s.run(soon)
+			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
+		})
+	})
+}
+
+func TestAHostThatIsTooFullForOthersWritesStaysUpToBeDrained(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy, s.d.idle = true, true
+		bob := s.create("bob", "a")
+		s.rest()
+		host := s.node("a/1")
+		require.NotEqual(s, host.name, bob.record.Host.Node)
+		s.stormy = true
+		for _, n := range s.site("a") {
+			n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+		}
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40})
+		segment, _ := host.segment(bob)
+		host.failDisk("the disk is full, but for the ledger's reserve", func(op memfs.Op, name string) error {
+			if op == memfs.OpWrite && name == segment {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.until("ann leaves", 2*soon, func() bool { return s.d.record.Host.Node != host.name })
+		s.neverRebooted()
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+	})
+}
+
+func TestAHostThatReachesNeitherPeerInASiteOfThree(t *testing.T) {
+	t.Run("is named, and gives its desktop up", func(t *testing.T) {
+		play(t, func(s stage) {
+			s.d.limit = 2 * s.failoverAfter
+			s.node("a/1").loseLane(bulk)
+			s.run(s.failoverAfter - time.Second)
+			require.Contains(s, s.d.record.HeldUp(), "the network port of a/1")
+			s.neverRebooted()
+			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
+			s.keepsWriting(time.Second)
+		})
+	})
+	for name, begin := range map[string]func(*node){
+		"keeps it if the peers do not reach each other": func(n *node) { n.loseLane(bulk) },
+		"keeps it if the peers' disks hang":             func(n *node) { n.slowDisk(never) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.stormy = true
+				for _, name := range []cluster.Node{"a/2", "a/3"} {
+					begin(s.node(name))
+				}
+				s.run(4 * s.failoverAfter)
+				s.rest()
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
+func TestSpillsTakeWhatTheyAreCountedAs(t *testing.T) {
+	const limit, pageSize = 96 << 10, 4096
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute, spillLimit: limit}, *plays, func(s stage) {
+		s.stormy = true
+		s.command("a", pause(true, wall(s.now), "a"))
+		host, writes := s.node("a/1"), s.d.writes
+		host.slowDisk(never)
+		s.until("writes wait", time.Minute, host.daemon.agent.Replica(s.d.name).Hung)
+		var taken int64
+		dir := "spills/" + s.d.name + "." + s.d.id
+		names, err := host.ram.List(dir)
+		require.NoError(s, err)
+		for _, name := range names {
+			f, err := host.ram.Open(dir + "/" + name)
+			require.NoError(s, err)
+			size, _ := f.Size()
+			taken += (size+pageSize-1)/pageSize*pageSize + pageSize
+		}
+		require.Less(s, taken, int64(limit*5/4))
+		require.Less(s, 4*len(names), int(s.d.writes-writes), "small writes share files")
+		host.diskDelay = 0
+		host.crashDaemon().heal()
+		next[replica.Probe](s)
+	})
+}
