@@ -150,9 +150,11 @@ func (r *Replica) spillAfterPosition(after store.Position) spill {
 	for _, c := range slices.Backward(r.queue) {
 		if c.position == nil && len(c.written()) > 0 {
 			return spill{} // part of a copy from an earlier writer, which has no position to be replayed by
-		} else if c.position != nil && c.position.Compare(after) <= 0 {
+		}
+		if c.position != nil && c.position.Compare(after) <= 0 {
 			break
-		} else if c.position != nil {
+		}
+		if c.position != nil {
 			s.Writes = append(s.Writes, spilledWrite{*c.position, c.opening, c.blocks})
 		}
 	}

@@ -177,7 +177,7 @@ func TestSpillsTakeWhatTheyAreCountedAs(t *testing.T) {
 			taken += (size+pageSize-1)/pageSize*pageSize + pageSize
 		}
 		require.Less(s, taken, int64(limit*5/4))
-		require.Less(s, 4*len(names), int(s.d.writes-writes), "small writes share files")
+		require.Less(s, 4*len(names), s.d.writes-writes, "small writes share files")
 		host.diskDelay = 0
 		host.crashDaemon().heal()
 		next[replica.Probe](s)
