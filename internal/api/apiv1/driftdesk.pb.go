@@ -85,7 +85,7 @@ const (
 	DesktopState_DESKTOP_STATE_STOPPED     DesktopState = 3
 	// Its host was lost, and its site is choosing another.
 	DesktopState_DESKTOP_STATE_RECOVERING DesktopState = 4
-	// Alive but not running: in a cutover, or without a lease.
+	// Alive but not running: in a cutover, without a lease, or waiting for its disk.
 	DesktopState_DESKTOP_STATE_HELD DesktopState = 5
 	// It can still be restored.
 	DesktopState_DESKTOP_STATE_DELETED DesktopState = 6
@@ -1865,7 +1865,9 @@ type Desktop struct {
 	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
 	GuestArgsDigest string `protobuf:"bytes,51,opt,name=guest_args_digest,json=guestArgsDigest,proto3" json:"guest_args_digest,omitempty"`
 	// It is stopped because its guest shut itself down, and not by an operator's order.
-	PoweredOff    bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	PoweredOff bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	// What its disk requests have waited for, if they have for seconds. It is then held.
+	DiskWaitsFor  string `protobuf:"bytes,83,opt,name=disk_waits_for,json=diskWaitsFor,proto3" json:"disk_waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2082,13 @@ func (x *Desktop) GetPoweredOff() bool {
 		return x.PoweredOff
 	}
 	return false
+}
+
+func (x *Desktop) GetDiskWaitsFor() string {
+	if x != nil {
+		return x.DiskWaitsFor
+	}
+	return ""
 }
 
 type Deletion struct {
@@ -13226,7 +13235,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xfb\x06\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xa1\a\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -13258,7 +13267,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04cpus\x182 \x01(\rR\x04cpus\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
-	"poweredOff\"\x8e\x01\n" +
+	"poweredOff\x12$\n" +
+	"\x0edisk_waits_for\x18S \x01(\tR\fdiskWaitsFor\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
