@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -29,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
@@ -120,15 +120,13 @@ func ignoreCancel(err error) error {
 
 func (n *node) run(ctx context.Context) error {
 	diskSocket := filepath.Join(n.cfg.RunDir, "disks")
-	_ = os.Remove(diskSocket) // left by a daemon that crashed
-	guests, err := socket.Listen(diskSocket)
+	guests, err := socket.Keep(diskSocket)
 	if err != nil {
 		return err
 	}
 	defer guests.Close()
 	outwardSocket := filepath.Join(n.cfg.RunDir, "outward")
-	_ = os.Remove(outwardSocket)
-	outward, err := socket.Listen(outwardSocket)
+	outward, err := socket.Keep(outwardSocket)
 	if err != nil {
 		return err
 	}
@@ -193,6 +191,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
+	g.Go(func() error { return n.awaitStragglers(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })
@@ -254,10 +253,10 @@ func (n *node) open(ctx context.Context) error {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	handle, err := site.OpenHandle(site.Config{
-		Self: self, Roster: n.roster, Release: release.Name(), Memory: int64(n.cfg.Memory), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
+		Self: self, Roster: n.roster, Release: release.Name(), Memory: process.Capacity(int64(n.cfg.Memory), n.cfg.Tracker), FailoverAfter: time.Duration(n.cfg.FailoverAfter),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
-		Intact: n.witness.intact, Adopted: adopted, Send: n.mail.send, Changed: n.changed, Failed: n.fail,
+		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
 		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },

@@ -65,6 +65,9 @@ type Config struct {
 	Intact  bool
 	Adopted []guest.Control
 
+	// Stragglers counts the processes that it also left, and that have yet to say which desktops they are. See AdoptLate.
+	Stragglers int
+
 	// Served means that Admitted has been called for this node before, whatever has become of Dir since.
 	Served bool
 

@@ -59,6 +59,7 @@ func (d *desktop) syncBoot() {
 		d.machine.Kill() // and it boots again
 	case d.machine != nil && d.machine.PoweredOff():
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
+	case needsProcess && mayHaveRun && d.cfg.Stragglers > 0: // its process may be one of them
 	case needsProcess && mayHaveRun:
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
 	case rec.Started || d.creating:

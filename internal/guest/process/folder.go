@@ -32,6 +32,7 @@ import (
 const (
 	SocketName = "socket"
 	LogName    = "log" // its standard error, which is empty unless it has failed
+	pidName    = "pid"
 )
 
 const (
@@ -79,6 +80,14 @@ func Create(root, id string, start func(dir string) (Guest, error)) (Guest, erro
 	return nil, errors.Join(err, os.RemoveAll(dir))
 }
 
+// Capacity returns how much of desktops' memory fits in some RAM. The comparing tracker keeps a second copy of each.
+func Capacity(ram int64, tracker string) int64 {
+	if tracker == TrackCompare || memory.CanTrack() != nil {
+		return ram / 2
+	}
+	return ram
+}
+
 // WarnOfFallback logs a new guest whose writes the kernel cannot track, unless that was asked for.
 func WarnOfFallback(g guest.Guest, tracker string, log *slog.Logger) {
 	if _, comparing := g.Tracker().(*memory.ComparingTracker); comparing && tracker != TrackCompare {
@@ -123,23 +132,29 @@ func Spawn(dir, command string, spec any) (*os.Process, error) {
 		return nil, err
 	}
 	defer log.Close()
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", // this very program, even after an upgrade has replaced its file
 		Args: []string{os.Args[0], command},
 		// A guest needs threads for its lease, its disk and its users, however many cores there are.
 		Env:         append(os.Environ(), specVariable(command)+"="+string(text), "GOMAXPROCS=4"),
 		Stderr:      log,
-		ExtraFiles:  []*os.File{listening},
+		ExtraFiles:  []*os.File{listening, folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err = cmd.Start(); err == nil {
 		pace.Disinherit(cmd.Process)
+		_ = os.WriteFile(filepath.Join(dir, pidName), fmt.Append(nil, cmd.Process.Pid), 0o600) // without it, a straggler is killed only once it answers
 	}
 	return cmd.Process, err
 }
 
 // Adopt attaches the guests under root, and removes the files of those that have ended. It passes over hidden folders.
-// A guest that is alive but cannot be adopted is logged and left alone: with nobody to renew its lease, it never runs again.
+// Those that are alive and do not answer are its error, as guest.Stragglers.
 // One of another release is an error, so that an upgrade stops at its first node and can be undone.
 func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest) guest.Guest) ([]guest.Guest, error) {
 	entries, err := os.ReadDir(root)
@@ -148,6 +163,7 @@ func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest)
 	}
 	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), ".") })
 	guests := make([]guest.Guest, len(entries))
+	late := make(guest.Stragglers, len(entries))
 	var group errgroup.Group
 	for i, entry := range entries {
 		group.Go(func() error {
@@ -162,7 +178,8 @@ func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest)
 			case errors.Is(err, errVersion):
 				return fmt.Errorf("guest %s: %w", entry.Name(), err)
 			default:
-				log.Warn("cannot adopt a guest", "guest", entry.Name(), "error", err)
+				log.Warn("cannot adopt a guest yet", "guest", entry.Name(), "error", err)
+				late[i] = straggler(dir, log, dress)
 			}
 			return nil
 		})
@@ -174,6 +191,9 @@ func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest)
 			err = errors.Join(err, g.Close())
 		}
 		return nil, err
+	}
+	if late = slices.DeleteFunc(late, func(s guest.Straggler) bool { return s == nil }); len(late) > 0 {
+		return guests, late
 	}
 	return guests, nil
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,8 +20,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 )
 
-// Spawn gives a guest its listening socket on this descriptor, and its spec in JSON in the variable.
-const listenerFD = 3
+// Spawn gives a guest its listening socket and its folder on these descriptors, and its spec in JSON in the variable.
+const listenerFD, folderFD = 3, 4
 
 func specVariable(command string) string { return "DRIFTDESK_" + strings.ToUpper(command) }
 
@@ -39,6 +41,7 @@ func Inherit(command string, spec any) (*net.UnixListener, error) {
 	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0)
 	// The inherited descriptor is never closed, so a daemon that finds the socket dead can read why.
 	unix.CloseOnExec(listenerFD)
+	unix.CloseOnExec(folderFD)
 	fd, err := unix.Dup(listenerFD)
 	if err != nil {
 		return nil, err
@@ -49,8 +52,12 @@ func Inherit(command string, spec any) (*net.UnixListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener.(*net.UnixListener), nil
+	inherited = listener.(*net.UnixListener)
+	return inherited, nil
 }
+
+// inherited is the listener of the guest that this whole process is.
+var inherited *net.UnixListener
 
 // Self returns a pidfd of this process.
 func Self() (*os.File, error) {
@@ -145,6 +152,13 @@ func (s *Shell) Track(tracker string, protect func() ([]memory.View, error)) err
 
 // HandOver answers daemons until the listener is closed.
 func (s *Shell) HandOver(listener *net.UnixListener) error {
+	if listener == inherited { // and not a tenant's
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		watching.Go(func() { s.exitOnceAbandoned(ctx) })
+	}
 	for {
 		conn, err := listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {

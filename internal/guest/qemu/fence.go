@@ -2,11 +2,14 @@ package qemu
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
 
@@ -20,9 +23,21 @@ type fence struct {
 	armed   atomic.Bool // the machine may be running
 }
 
-func (f *fence) hold(ctx context.Context, qemu *os.Process) {
+func (f *fence) hold(ctx context.Context, qemu *os.Process) error {
+	backstop, err := startBackstop(qemu)
+	if err != nil {
+		return fmt.Errorf("start the fence's backstop: %w", err)
+	}
+	defer backstop.Close()
+	var told clock.Time
 	for stopped := false; ctx.Err() == nil; {
-		wait := fenceEvery
+		wait, by := fenceEvery, clock.Time(0)
+		if f.armed.Load() {
+			by = f.control.Permit().Until.Add(backstopGrace)
+		}
+		if by != told {
+			told, _ = by, binary.Write(backstop, binary.BigEndian, by) // without a backstop, the fence still holds
+		}
 		// A signal fails only once QEMU has ended.
 		switch p := f.control.Permit(); {
 		case p.Leased():
@@ -38,4 +53,5 @@ func (f *fence) hold(ctx context.Context, qemu *os.Process) {
 		}
 		f.changed.wait(ctx, wait)
 	}
+	return nil
 }

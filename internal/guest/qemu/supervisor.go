@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"time"
 
@@ -40,6 +41,9 @@ type supervisor struct {
 
 // Main is the supervisor's process. It returns when the desktop has been retired, or cannot go on.
 func Main() error {
+	if qemu := os.Getenv(backstopVariable); qemu != "" {
+		return backstop(qemu)
+	}
 	var s spec
 	listener, err := process.Inherit(Command, &s)
 	if err != nil {
@@ -59,7 +63,7 @@ func Main() error {
 	if err != nil {
 		return err
 	}
-	go v.fence.hold(ctx, v.qemu.cmd.Process)
+	go func() { fail(v.fence.hold(ctx, v.qemu.cmd.Process)) }()
 	go v.control.Watch(context.Background(), func() { v.fence.changed.nudge(); v.wake.nudge() })
 	go v.users.inbox.Fill(shell.Port, v.wake.nudge)
 	go func() { fail(shell.HandOver(listener)) }()

@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 // A Pool is all the guests of a node.
 type Pool struct {
+	stragglers guest.Stragglers // that Adopt has left
+
 	drivers map[string]guest.Driver
 	log     *slog.Logger
 	exited  func(desktop string)
@@ -37,7 +40,9 @@ func (p *Pool) Adopt(ctx context.Context) ([]guest.Control, error) {
 	var adopted []guest.Control
 	for kind, driver := range p.drivers {
 		guests, err := driver.Adopt(ctx)
-		if err != nil {
+		if late, ok := errors.AsType[guest.Stragglers](err); ok {
+			p.stragglers = append(p.stragglers, late...)
+		} else if err != nil {
 			return nil, fmt.Errorf("adopt %s guests: %w", kind, err)
 		}
 		for _, g := range guests {

@@ -1,0 +1,73 @@
+package qemu
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+// The fence needs its supervisor to run. So a backstop, which is a process of its own, stops QEMU if the fence falls silent.
+// Its input is a series of clock.Times by which to do that, each a big-endian int64 that replaces the last. Zero means never.
+const (
+	backstopVariable = "DRIFTDESK_BACKSTOP" // has QEMU's process ID
+
+	// backstopGrace leaves the end of a lease to the fence. The next owner starts many seconds later.
+	backstopGrace = 200 * time.Millisecond
+)
+
+func startBackstop(qemu *os.Process) (io.WriteCloser, error) {
+	cmd := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{"backstop", Command},
+		Env:         []string{fmt.Sprint(backstopVariable, "=", qemu.Pid), "GOMAXPROCS=1"},
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+	}
+	input, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	return input, cmd.Start()
+}
+
+// backstop returns when its supervisor has ended.
+func backstop(variable string) error {
+	pid, err := strconv.Atoi(variable)
+	if err != nil {
+		return err
+	}
+	qemu, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	times := make(chan clock.Time)
+	go func() {
+		defer close(times)
+		for by := clock.Time(0); binary.Read(os.Stdin, binary.BigEndian, &by) == nil; {
+			times <- by
+		}
+	}()
+	var by clock.Time
+	for stopped, open := false, true; open; {
+		var look <-chan time.Time
+		// A signal fails only once QEMU has ended.
+		if due := by != 0 && clock.Now() >= by; due && !stopped {
+			_, stopped = qemu.Signal(syscall.SIGSTOP), true
+		} else if !due && stopped {
+			_, stopped = qemu.Signal(syscall.SIGCONT), false
+		}
+		if by != 0 && !stopped {
+			look = time.After(by.Sub(clock.Now()))
+		}
+		select {
+		case by, open = <-times:
+		case <-look:
+		}
+	}
+	return nil
+}

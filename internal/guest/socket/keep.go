@@ -1,0 +1,62 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// lookEvery is well within a freeze, so that a guest which arrives just after its socket has gone hardly waits.
+const lookEvery = 100 * time.Millisecond
+
+type kept struct {
+	path string
+
+	mu       sync.Mutex // guards the rest
+	listener *net.UnixListener
+	closed   bool
+}
+
+// Keep is Listen for a socket that replaces any file at path, and that is made again if it is removed. One goroutine may call Accept.
+func Keep(path string) (net.Listener, error) {
+	_ = os.Remove(path) // left by a process that crashed
+	listener, err := Listen(path)
+	if err != nil {
+		return nil, err
+	}
+	return &kept{path: path, listener: listener}, nil
+}
+
+func (k *kept) Accept() (net.Conn, error) {
+	for {
+		listener := k.renew()
+		_ = listener.SetDeadline(time.Now().Add(lookEvery)) // fails only once it is closed
+		if conn, err := listener.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return conn, err
+		}
+	}
+}
+
+func (k *kept) renew() *net.UnixListener {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, err := os.Lstat(k.path); errors.Is(err, os.ErrNotExist) && !k.closed && os.MkdirAll(filepath.Dir(k.path), 0o700) == nil {
+		if fresh, err := Listen(k.path); err == nil { // or else at the next look
+			k.listener.Close()
+			k.listener = fresh
+		}
+	}
+	return k.listener
+}
+
+func (k *kept) Close() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.closed = true
+	return k.listener.Close()
+}
+
+func (k *kept) Addr() net.Addr { return &net.UnixAddr{Net: "unix", Name: k.path} }
