@@ -144,7 +144,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 	failure, outcome := policy.Broken, ledger.Failed
 	if r, _ := errors.AsType[protocol.Refusal](err); r.Held {
 		failure = policy.Held
-	} else if r.Final && s.route.Named() == s.to.node { // and not the refusal of a node that the sender chose
+	} else if r.Final {
 		failure, outcome = policy.Declined, ledger.Refused
 	}
 	sent := s.tracker.update(func(*Progress) {}).BytesSent

@@ -149,6 +149,9 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	t.detach = context.AfterFunc(ctx, cancel)
 	s.refresh.Opened()
 	opened, welcome, err := session.Greet[protocol.Welcome](lasting, s.route, t.flow, hello)
+	if r, _ := errors.AsType[protocol.Refusal](err); r.Final && hello.On != s.to.node { // the sender chose that node, and others may do
+		err = errors.New(r.Reason)
+	}
 	if err != nil {
 		return false, err
 	}
