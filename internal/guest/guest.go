@@ -4,6 +4,7 @@ package guest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -17,6 +18,9 @@ var (
 
 	// ErrNoEmulator means that the program which runs such a guest does not start on this node, so that trying again will not help.
 	ErrNoEmulator = errors.New("the emulator does not start")
+
+	// ErrDiskBusy means that a guest was not stopped, since its disk's requests would have made that stop too long.
+	ErrDiskBusy = errors.New("the virtual machine's disk is too busy for a short stop")
 
 	// ErrPoweredOff is the answer of a guest that has shut itself down.
 	ErrPoweredOff = errors.New("the guest has powered off")
@@ -143,8 +147,14 @@ type Emulator interface {
 	Guest
 
 	// Checkpoint stops a running guest for a moment to bring that part of its memory up to date,
-	// so that little of it is left to change at the next pause.
+	// so that little of it is left to change at the next pause. Like Still, it may fail with ErrDiskBusy, and the guest has then not stopped.
 	Checkpoint(ctx context.Context) error
+
+	// LastStop returns how long the last checkpoint took the guest, or zero if its release does not say.
+	LastStop() time.Duration
+
+	// Fragile reports whether the process is of the first release, which ends if it is stopped with many disk requests in flight.
+	Fragile() bool
 
 	// Restore takes up the devices' state in the memory of an arriving guest, which may not be written again.
 	// If it succeeds, Resume will. After ErrUnfit, the process has ended.

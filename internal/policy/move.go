@@ -58,7 +58,7 @@ type Move struct {
 	excused  bool          // they did so before, which was taken for a burst of writes
 	sprints  sprints
 
-	checkpointed time.Time
+	saves saves
 }
 
 // sprints describes an unbroken run of them.
@@ -93,10 +93,10 @@ func (m *Move) Observe(o Outlook) {
 // Next returns what to do now, or the reason for which the move is refused. Prepared says that both sites
 // have opened the attempt, and settled that the receiver has applied all that was sent.
 func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
-	if err := m.unpausable(); err != nil {
+	if err := cmp.Or(m.unpausable(), m.saves.hopeless()); err != nil {
 		return SendRound, err
 	}
-	if s := &m.sprints; s.between && (!m.nearlyFits() || m.outpaced) {
+	if s := &m.sprints; s.between && (!m.nearlyFits() || m.outpaced || m.saves.put != nil) {
 		m.phase, s.between = Retrying, false
 	} else if s.between && now.After(m.retry) {
 		m.opened, s.between = now, false
@@ -107,6 +107,10 @@ func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
 	}
 	switch waited := m.sought + now.Sub(m.opened); {
 	case m.phase == Retrying:
+	case m.saves.put != nil:
+		if m.phase == Sprinting {
+			m.phase = Attempting
+		}
 	case m.phase == Copying:
 		if m.nearlyFits() && (m.roomy() || m.begun && m.drained()) {
 			m.phase, m.opened, m.had = Attempting, now, m.Link.Rate
@@ -188,17 +192,6 @@ func (m *Move) NextRound(loading bool) time.Time {
 		return m.At.Add(min(max(idleRound, time.Duration(m.Pages)*pageWork*idleWorkPart), longestIdleRound))
 	}
 	return m.At.Add(shortestRound)
-}
-
-// WantsCheckpoint reports whether an emulator should save its devices before the next scan, so that their state
-// travels in rounds and counts in the forecast. That is once early in a move, and then while a pause is near.
-func (m *Move) WantsCheckpoint(now time.Time) bool {
-	return m.checkpointed.IsZero() || m.nearlyFits() && now.Sub(m.checkpointed) >= checkpointEvery
-}
-
-// Checkpointed says how long that took. A restore takes about as long.
-func (m *Move) Checkpointed(now time.Time, took time.Duration) {
-	m.checkpointed, m.devices = now, min(2*took, cmp.Or(m.devices, 2*took))
 }
 
 // ReceiverWork returns how long a receiver takes to apply a sprint.

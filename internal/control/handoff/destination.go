@@ -30,8 +30,11 @@ type DestinationPort interface {
 	// Ailing reports whether a peer is known to be slow.
 	Ailing(cluster.Member) bool
 
-	// Run resumes the desktop and closes the attempt as MOVED. The freeze is an estimate.
-	Run(freeze time.Duration)
+	// WarmUp returns how long after its resume the guest may still be silent.
+	WarmUp() time.Duration
+
+	// Run resumes the desktop and closes the attempt as MOVED. The desktop was paused no sooner than frozeAt.
+	Run(frozeAt clock.Time)
 }
 
 type destinationPhase uint8
@@ -109,9 +112,11 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		d.unsealed = slices.DeleteFunc(d.unsealed, func(m cluster.Member) bool { return m == from })
 	case Release: // M6
 		if d.phase == ready {
-			// A longer wait than this is no round trip: copies were lost, and Paused counts that time already.
-			roundTrip := min(now.Sub(d.repeat.first), ReadyDeadline)
-			d.phase, d.frozeAt = asking, now.Add(-msg.Paused-roundTrip/2)
+			// This holds however long RELEASE took, or its sender stood still.
+			if d.phase, d.frozeAt = asking, d.repeat.first.Add(-msg.Lead); msg.Lead == 0 {
+				// A longer wait than this is no round trip: copies were lost, and Paused counts that time already.
+				d.frozeAt = now.Add(-msg.Paused - min(now.Sub(d.repeat.first), ReadyDeadline)/2)
+			}
 			d.repeat.start(now)
 		}
 	case Opened: // M6
@@ -134,10 +139,10 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 }
 
 // Logged says that OPEN is synced here, or at two peers.
-func (d *Destination) Logged(now clock.Time) {
+func (d *Destination) Logged(clock.Time) {
 	if d.phase == logging {
 		d.phase = running
-		d.port.Run(now.Sub(d.frozeAt))
+		d.port.Run(d.frozeAt)
 	}
 }
 
@@ -156,7 +161,7 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 		}
 		switch d.phase {
 		case ready:
-			d.port.Send(d.source, Ready{d.id, d.ownSync + d.peerSync})
+			d.port.Send(d.source, Ready{d.id, d.ownSync + d.peerSync + d.port.WarmUp()})
 		case asking, logging:
 			for _, peer := range d.unopened {
 				d.port.Send(peer.Node, Open{d.id})

@@ -97,13 +97,16 @@ type (
 	// Ready says that the destination holds the desktop as it was at the pause (M4).
 	Ready struct {
 		ID
-		Syncs time.Duration // what the two of M6 would take, going by those of M4
+		Syncs time.Duration // what the two of M6 would take, going by those of M4, and any slow start of the guest
 	}
 
 	// Release gives the desktop up (M5).
 	Release struct {
 		ID
 		Paused time.Duration // so far
+
+		// Lead is the most that the desktop had been paused when the first READY left. The last release sends none.
+		Lead time.Duration
 	}
 
 	// Open asks a peer to log OPEN (M6).

@@ -37,7 +37,9 @@ type port struct {
 	done    []string
 	lagging bool
 	lease   clock.Time
-	freeze  time.Duration
+	frozeAt clock.Time
+	warmUp  time.Duration
+	release Release       // the last
 	syncs   time.Duration // in the last READY
 }
 
@@ -46,6 +48,9 @@ func (p *port) note(what string) { p.done = append(p.done, what) }
 func (p *port) Send(to cluster.Node, msg any) {
 	if ready, ok := msg.(Ready); ok {
 		p.syncs = ready.Syncs
+	}
+	if release, ok := msg.(Release); ok {
+		p.release = release
 	}
 	if vote, ok := msg.(Vote); ok {
 		p.note(fmt.Sprintf("vote %t", vote.Open))
@@ -59,7 +64,8 @@ func (p *port) Pause()                       { p.note("pause") }
 func (p *port) Released()                    { p.note("released") }
 func (p *port) Stay(string, cluster.Epoch)   { p.note("stay") }
 func (p *port) LogOpen()                     { p.note("log") }
-func (p *port) Run(freeze time.Duration)     { p.freeze = freeze; p.note("run") }
+func (p *port) Run(at clock.Time)            { p.frozeAt = at; p.note("run") }
+func (p *port) WarmUp() time.Duration        { return p.warmUp }
 func (p *port) Holds(r page.Hash) bool       { return r == root && !p.lagging }
 func (p *port) Ailing(m cluster.Member) bool { return m == p.ailing }
 func (p *port) LeaseEnd() clock.Time         { return p.lease }
@@ -76,10 +82,10 @@ func pausedSource(t *testing.T) (*Source, *port) {
 	p := &port{}
 	s := NewSource(0, p, host.Node, Prepare{ID: id})
 	s.Tick(0)
-	require.False(t, s.Pause(0))
+	require.False(t, s.Pause(0, 0))
 	s.Receive(ms(80), host, Prepared{id, replicas})
-	require.True(t, s.Pause(ms(100)))
-	require.False(t, s.Pause(ms(100)))
+	require.True(t, s.Pause(ms(100), 80*time.Millisecond))
+	require.False(t, s.Pause(ms(100), 0))
 	p.did(t, "Prepare to b/1", "prepared", "pause")
 	return s, p
 }
@@ -187,10 +193,27 @@ func TestReadyCountsTheHostsSyncAndTheSlowestPeers(t *testing.T) {
 func TestAWaitInDoubtCountsOnceInTheFreeze(t *testing.T) {
 	d, p := sealedDestination(t)
 	d.Tick(ms(20))
-	d.Receive(ms(5000), source, Release{id, 5 * time.Second})
+	d.Receive(ms(5000), source, Release{ID: id, Paused: 5 * time.Second})
 	d.Receive(ms(5000), peer1, Opened{id})
 	d.Logged(ms(5000))
-	require.InDelta(t, 5*time.Second, p.freeze, float64(ReadyDeadline/2))
+	require.InDelta(t, 5*time.Second, ms(5000).Sub(p.frozeAt), float64(ReadyDeadline/2))
+}
+
+func TestTheFreezeCountsAStopOfTheSourceAsItSendsRelease(t *testing.T) {
+	_, from := releasedSource(t) // READY left 210 ms into the pause
+	d, p := sealedDestination(t)
+	d.Tick(ms(20))
+	d.Receive(ms(700), source, from.release)
+	d.Receive(ms(700), peer1, Opened{id})
+	d.Logged(ms(700))
+	require.Equal(t, 890*time.Millisecond, ms(700).Sub(p.frozeAt))
+}
+
+func TestReadyCountsAGuestsWarmUp(t *testing.T) {
+	d, p := sealedDestination(t)
+	p.warmUp = 100 * time.Millisecond
+	d.Tick(ms(20))
+	require.Equal(t, 110*time.Millisecond, p.syncs)
 }
 
 func TestDestinationRunsOnlyAfterAPeerAndThenItselfHaveLoggedOpen(t *testing.T) {

@@ -47,6 +47,8 @@ type Source struct {
 	awaited  []cluster.Member // the peers that have not said NO
 	deadline clock.Time
 	pausedAt clock.Time
+	trip     time.Duration // the least round trip to the destination
+	lead     time.Duration // of Release
 	repeat   repeater
 }
 
@@ -57,12 +59,12 @@ func NewSource(now clock.Time, port SourcePort, to cluster.Node, prepare Prepare
 	return s
 }
 
-// Pause freezes the desktop and starts the deadline (M3). It reports whether it did.
-func (s *Source) Pause(now clock.Time) bool {
+// Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
+func (s *Source) Pause(now clock.Time, trip time.Duration) bool {
 	if s.phase != prepared || now > s.deadline {
 		return false
 	}
-	s.phase, s.pausedAt, s.deadline = paused, now, now.Add(ReadyDeadline)
+	s.phase, s.pausedAt, s.deadline, s.trip = paused, now, now.Add(ReadyDeadline), trip
 	s.port.Pause()
 	return true
 }
@@ -103,7 +105,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 			s.Abandon(fmt.Sprintf("the disks of site %s would take %v to log the cutover, which is too slow for a freeze of %v",
 				s.to.Site(), msg.Syncs.Round(time.Millisecond), MaxFreeze))
 		default:
-			s.phase = released
+			s.phase, s.lead = released, max(now.Sub(s.pausedAt)-s.trip/2, 0)
 			s.repeat.start(now)
 			s.port.Released()
 		}
@@ -124,7 +126,7 @@ func (s *Source) Tick(now clock.Time) clock.Time {
 	case s.phase == released:
 		if s.repeat.due(now, quickRepeat) {
 			for _, r := range s.replicas {
-				s.port.Send(r.Node, Release{s.prepare.ID, now.Sub(s.pausedAt)})
+				s.port.Send(r.Node, Release{s.prepare.ID, now.Sub(s.pausedAt), s.lead})
 			}
 		}
 		return s.repeat.next

@@ -62,6 +62,7 @@ const (
 type Image struct {
 	Machine guest.Control // nil for a stopped desktop
 	Report  ledger.Report // with both sides' checksums
+	WarmUp  time.Duration // how long after its resume the guest may still be silent
 
 	// Settled is called when the attempt has closed. Until then the image must not be changed,
 	// and the machine is the agent's. It stays so if the desktop has moved.
@@ -249,6 +250,7 @@ func (v *arrival) report(freeze time.Duration) {
 
 func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, msg) }
 func (v *arrival) LeaseEnd() clock.Time          { return v.d.lease }
+func (v *arrival) WarmUp() time.Duration         { return v.image.WarmUp }
 func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.ledger.Ailing(m.Node) }
 
 // Holds first syncs, even with nothing to write. A disk that has stalled then holds
@@ -272,8 +274,8 @@ func (v *arrival) LogOpen() {
 	})
 }
 
-func (v *arrival) Run(freeze time.Duration) {
+func (v *arrival) Run(frozeAt clock.Time) {
 	v.ran = true
 	v.d.reconcile()
-	v.report(freeze)
+	v.report(v.d.now().Sub(frozeAt))
 }

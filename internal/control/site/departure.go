@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -93,13 +94,13 @@ func (d *desktop) inStep() []cluster.Member {
 	return members
 }
 
-// Pause freezes the desktop and starts the deadline (M3). It reports whether it did.
-func (p *Departure) Pause() bool {
+// Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
+func (p *Departure) Pause(trip time.Duration) bool {
 	defer p.d.reconcile()
 	if err := p.d.Steady(); err != nil {
 		p.Abandon(err.Error())
 	}
-	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.now())
+	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.now(), trip)
 }
 
 // Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.

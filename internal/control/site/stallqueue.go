@@ -52,6 +52,13 @@ func (d *desktop) stalled(length time.Duration, cause string) {
 	}
 }
 
+// RecordStop records a stop of one desktop that the agent could not see, if it broke the limit.
+func (a *Agent) RecordStop(name string, length time.Duration, cause string) {
+	if d := a.desktops[name]; d != nil && d.owned() != 0 {
+		d.stalled(length, cause)
+	}
+}
+
 // Stalled records a stop that the agent could not see, for every desktop that runs on this node.
 func (a *Agent) Stalled(length time.Duration, cause string) {
 	for _, name := range slices.Sorted(maps.Keys(a.desktops)) {

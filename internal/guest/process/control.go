@@ -3,8 +3,11 @@ package process
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -40,7 +43,9 @@ type controlPage struct {
 	knows   atomic.Uint32 // how many kinds of request
 	off     atomic.Uint32 // non-zero for good
 	unsaved atomic.Uint32 // the last pause command for which it has stopped, but could not save its state
-	why     [512]byte     // that was, padded with zeros; written before unsaved
+	why     [512]byte     // that was, padded with zeros; written before unsaved or putOff
+	putOff  atomic.Uint32 // the last request for a checkpoint for which it has not stopped
+	stop    atomic.Int64  // how long the last checkpoint took, as a time.Duration
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.
@@ -118,11 +123,22 @@ func (c Control) Still(p Permit) {
 	c.bell.ring()
 }
 
-// Unsaved answers the pause that p is, for a guest that has stopped but whose memory lacks some of its state.
+// Unsaved answers the pause that p is, for a guest whose memory lacks some of its state. After guest.ErrDiskBusy it has not stopped either.
 func (c Control) Unsaved(p Permit, why error) {
-	clear(c.why[copy(c.why[:], why.Error()):])
+	c.explain(why)
 	c.unsaved.Store(p.command)
 	c.bell.ring()
+}
+
+func (c Control) explain(why error) { clear(c.why[copy(c.why[:], why.Error()):]) }
+
+// explanation returns the guest's last reason for not saving its state.
+func (c Control) explanation() error {
+	why := string(bytes.TrimRight(c.why[:], "\x00"))
+	if rest, busy := strings.CutPrefix(why, guest.ErrDiskBusy.Error()); busy {
+		return fmt.Errorf("%w%s", guest.ErrDiskBusy, rest)
+	}
+	return fmt.Errorf("%w: %s", ErrUnsaved, why)
 }
 
 // answer reports whether the guest has answered a pause, and why it is not still if it has said so.
@@ -131,7 +147,7 @@ func (c Control) answer(command uint32) (bool, error) {
 		return true, nil
 	}
 	if c.unsaved.Load() == command {
-		return true, fmt.Errorf("%w: %s", ErrUnsaved, bytes.TrimRight(c.why[:], "\x00"))
+		return true, c.explanation()
 	}
 	if c.off.Load() != 0 {
 		return true, guest.ErrPoweredOff
@@ -145,13 +161,19 @@ func (c Control) PowerOff() {
 	c.bell.ring()
 }
 
-// Attend calls do if the daemon is waiting for the request, and answers if that succeeds.
+// Stopped says how long a checkpoint has taken.
+func (c Control) Stopped(length time.Duration) { c.stop.Store(int64(length)) }
+
+// Attend calls do if the daemon is waiting for the request, and answers if that succeeds or puts a checkpoint off.
 func (c Control) Attend(e Request, do func() error) error {
 	asked := c.requests[e].asked.Load()
 	if c.requests[e].done.Load() == asked {
 		return nil
 	}
-	if err := do(); err != nil {
+	if err := do(); errors.Is(err, guest.ErrDiskBusy) {
+		c.explain(err)
+		c.putOff.Store(asked)
+	} else if err != nil {
 		return err
 	}
 	c.requests[e].done.Store(asked)

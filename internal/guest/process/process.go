@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,7 +36,11 @@ type Guest interface {
 	// Ask waits until the guest has done a request.
 	Ask(ctx context.Context, e Request) error
 
-	// AwaitPowerOff is guest.Emulator's.
+	// Takes reports whether the guest's release has a request.
+	Takes(e Request) bool
+
+	// AwaitPowerOff and LastStop are guest.Emulator's.
+	LastStop() time.Duration
 	AwaitPowerOff(ctx context.Context) error
 }
 
@@ -222,9 +227,23 @@ func (p *process) Ask(ctx context.Context, e Request) error {
 			return false, guest.ErrOldProcess
 		case c.off.Load() != 0:
 			return false, guest.ErrPoweredOff
+		case c.requests[e].done.Load() < asked:
+			return false, nil
+		case e == Checkpoint && c.putOff.Load() >= asked:
+			return true, c.explanation()
 		}
-		return c.requests[e].done.Load() >= asked, nil
+		return true, nil
 	})
+}
+
+func (p *process) LastStop() (length time.Duration) {
+	p.steer(func(c Control) { length = time.Duration(c.stop.Load()) })
+	return length
+}
+
+func (p *process) Takes(e Request) (takes bool) {
+	p.steer(func(c Control) { takes = c.takes(e) })
+	return takes
 }
 
 func (p *process) PoweredOff() (off bool) {

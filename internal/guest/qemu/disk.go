@@ -27,6 +27,7 @@ type disk struct {
 	connected chan struct{} // closed once client is set
 	client    *nbd.Client
 	term      atomic.Pointer[term]
+	traffic   traffic
 }
 
 // A term's requests are all put off when it ends.
@@ -63,19 +64,20 @@ func (d *disk) drain(stop func() error) error {
 func (d *disk) Size() int64 { return d.size }
 
 func (d *disk) ReadAt(_ context.Context, p []byte, off int64) error {
-	return d.do(func(ctx context.Context) error { return d.client.ReadAt(ctx, p, off) })
+	return d.do(0, func(ctx context.Context) error { return d.client.ReadAt(ctx, p, off) })
 }
 
 func (d *disk) WriteAt(_ context.Context, p []byte, off int64) error {
-	return d.do(func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
+	return d.do(len(p), func(ctx context.Context) error { return d.client.WriteAt(ctx, p, off) })
 }
 
 func (d *disk) Zero(_ context.Context, off, length int64) error {
-	return d.do(func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
+	return d.do(0, func(ctx context.Context) error { return d.client.Zero(ctx, off, length) })
 }
 
 // do may leave behind a write that it has put off. The daemon finishes that before it takes any later request.
-func (d *disk) do(request func(context.Context) error) error {
+func (d *disk) do(data int, request func(context.Context) error) error {
+	defer d.traffic.begin(data)()
 	ctx := d.term.Load()
 	select {
 	case <-d.connected:

@@ -141,6 +141,8 @@ type machine struct{ process.Guest }
 
 func (m machine) Checkpoint(ctx context.Context) error { return m.Ask(ctx, process.Checkpoint) }
 
+func (m machine) Fragile() bool { return !m.Takes(process.PressPowerButton) }
+
 func (m machine) Restore(ctx context.Context) error {
 	return retype(m.Ask(ctx, process.Restore), guest.ErrUnfit)
 }

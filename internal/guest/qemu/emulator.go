@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,9 +31,6 @@ const (
 	// endTimeout is how long a QEMU that has failed has to end, and so to say why.
 	endTimeout = time.Second
 
-	// connectTimeout is how long QEMU has to begin a save. One that fails sooner never does.
-	connectTimeout = 5 * time.Second
-
 	maxComplaint = 2048
 )
 
@@ -40,7 +39,8 @@ type emulator struct {
 	cmd       *exec.Cmd
 	dir       string
 	monitor   *qmp.Client
-	outgoing  *net.UnixListener
+	asking    sync.Mutex // held while monitor is in use by aside
+	cpus      int
 	complaint lastBytes // its standard error
 
 	ended chan struct{}
@@ -83,10 +83,7 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 	if err != nil {
 		return nil, err
 	}
-	e := &emulator{cmd: exec.Command(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, ended: make(chan struct{})}
-	if e.outgoing, err = socket.Listen(filepath.Join(s.Dir, outgoingSocket)); err != nil {
-		return nil, err
-	}
+	e := &emulator{cmd: exec.Command(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -100,7 +97,6 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 	go func() {
 		defer close(e.ended)
 		e.exit = e.cmd.Wait()
-		e.outgoing.Close()
 	}()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, e.explain(err))
@@ -153,28 +149,61 @@ var (
 // noPeer is how QEMU warns of a network to which no card has been added yet.
 var noPeer = regexp.MustCompile(`.*warning: netdev \w+ has no peer\n`)
 
-func (e *emulator) pressPowerButton() error { return e.monitor.Execute("system_powerdown", nil, nil) }
+// aside uses the monitor of a running machine without waiting for it, or does nothing if the last such use has not ended.
+// A QEMU that waits for its disk answers nothing, and only a stop puts the disk's requests off.
+func (e *emulator) aside(use func()) {
+	if e.asking.TryLock() {
+		go func() {
+			defer e.asking.Unlock()
+			use()
+		}()
+	}
+}
+
+func (e *emulator) pressPowerButton() error {
+	e.aside(func() { _ = e.monitor.Execute("system_powerdown", nil, nil) }) // it fails only as QEMU ends
+	return nil
+}
 
 func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
 
 // stop returns once the processors have stopped, and the disk has answered all that was asked of it.
-func (e *emulator) stop() error { return e.monitor.Execute("stop", nil, nil) }
+func (e *emulator) stop() error {
+	e.asking.Lock()
+	defer e.asking.Unlock()
+	return e.monitor.Execute("stop", nil, nil)
+}
 
 // save stores the devices of a machine that has stopped since it was last saved.
 // It must read the stream to its end: QEMU reports completion sooner, but may refuse to resume until it has closed that.
+// It has no timer, since a save that QEMU began late would wait for a reader for ever. Each has a new socket, so none can meet an earlier one's connection.
 func (e *emulator) save(d *devices) error {
+	path := filepath.Join(e.dir, outgoingSocket)
+	_ = os.Remove(path) // Listen meets any error
+	listener, err := socket.Listen(path)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	if err := e.monitor.Execute("migrate", qmp.Args{"uri": "unix:" + outgoingSocket}, nil); err != nil {
 		return err
 	}
-	_ = e.outgoing.SetDeadline(time.Now().Add(connectTimeout)) // Accept meets any error
-	stream, err := e.outgoing.Accept()
+	outcome := make(chan error, 1)
+	go func() {
+		err := e.migrated()
+		if outcome <- err; err != nil { // QEMU may never connect
+			listener.Close()
+		}
+	}()
+	stream, err := listener.Accept()
 	if err != nil {
-		return err
+		listener.Close()
+		return cmp.Or(<-outcome, err)
 	}
 	defer stream.Close()
 	err = d.store(stream)
 	_, _ = io.Copy(io.Discard, stream)
-	return errors.Join(err, e.migrated())
+	return errors.Join(err, <-outcome)
 }
 
 // load is for an arriving machine, once. It adds the extra devices, and then gives all their state.

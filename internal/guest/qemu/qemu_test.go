@@ -46,6 +46,7 @@ type rig struct {
 	*nbdtest.Disk
 	driver *Driver
 	epoch  cluster.Epoch
+	memory int64 // of each guest
 
 	stalled atomic.Bool
 	waiting atomic.Int64 // writes, for the stall to end
@@ -68,7 +69,7 @@ func newRig(t *testing.T, tracker string) *rig {
 	require.NoError(t, smallguest.Build(t.Context(), filepath.Join(dir, "image")))
 	image, err := os.ReadFile(filepath.Join(dir, "image"))
 	require.NoError(t, err)
-	r := &rig{T: t, Disk: nbdtest.NewDisk(len(image)), driver: NewDriver(Options{
+	r := &rig{T: t, memory: 192 * mib, Disk: nbdtest.NewDisk(len(image)), driver: NewDriver(Options{
 		Dir: filepath.Join(dir, "guests"), DiskSocket: filepath.Join(dir, "nbd"),
 		Program: "qemu-system-x86_64", Accelerator: "tcg", Tracker: tracker, Log: slog.Default(),
 	})}
@@ -97,7 +98,7 @@ type vm struct {
 
 func (r *rig) create(arriving bool) vm {
 	r.epoch++
-	g, err := r.driver.Create(r.Context(), guest.Config{ID: fmt.Sprint(r.epoch), MemoryBytes: 192 * mib, DiskBytes: r.Size(), Arriving: arriving})
+	g, err := r.driver.Create(r.Context(), guest.Config{ID: fmt.Sprint(r.epoch), MemoryBytes: r.memory, DiskBytes: r.Size(), Arriving: arriving})
 	require.NoError(r, err)
 	mapping, err := g.Memory().Map()
 	require.NoError(r, err)

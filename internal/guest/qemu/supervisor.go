@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func (v *supervisor) loop(ctx context.Context) error {
 		if err := v.control.Attend(process.Restore, func() error { return v.restore(ctx) }); err != nil {
 			return err
 		}
-		if err := v.control.Attend(process.Checkpoint, v.halt); err != nil { // and the turn resumes it
+		if err := v.control.Attend(process.Checkpoint, v.checkpoint); err != nil { // and the turn resumes it
 			return v.qemu.explain(err)
 		}
 		p := v.control.Permit()
@@ -130,11 +131,12 @@ func (v *supervisor) loop(ctx context.Context) error {
 func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 	switch {
 	case v.control.OwesStill(p):
-		if err := v.halt(); err != nil {
+		err := v.checkpoint()
+		if err != nil && !errors.Is(err, guest.ErrDiskBusy) {
 			return 0, err
 		}
-		if v.unsaved != nil {
-			v.control.Unsaved(p, v.unsaved)
+		if err = cmp.Or(err, v.unsaved); err != nil {
+			v.control.Unsaved(p, err)
 		} else {
 			v.control.Still(p)
 		}
@@ -159,6 +161,16 @@ func (v *supervisor) run(p process.Permit) error {
 	v.fence.changed.nudge()
 	v.running = true
 	return v.qemu.resume()
+}
+
+// checkpoint halts the machine, unless that would take too long.
+func (v *supervisor) checkpoint() error {
+	if err := v.stoppable(); err != nil {
+		return err
+	}
+	began := clock.Now()
+	defer func() { v.control.Stopped(clock.Now().Sub(began)) }()
+	return v.halt()
 }
 
 // halt leaves all the guest's state in its memory and on its disk, or else notes why not. A machine that was not saved can still run on.

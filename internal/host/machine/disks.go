@@ -145,6 +145,6 @@ func (d *Disks) serve(ctx context.Context, conn net.Conn, open func(ctx context.
 			last.cancel()
 			<-last.ended
 		}
-		return device, nil
+		return d.pool.Find(user).watched(device), nil
 	})
 }

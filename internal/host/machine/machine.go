@@ -32,7 +32,8 @@ type Machine struct {
 	mu   sync.Mutex
 	tree *hashtree.Tree // as of the last scan; nil when any page may differ
 
-	scanned scanned
+	scanned  scanned
+	requests requests
 }
 
 // Hold keeps the memory readable, even after the process has ended, until release is called. It fails if it is too late.

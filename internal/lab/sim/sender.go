@@ -159,7 +159,7 @@ type cutover struct {
 }
 
 func (c *cutover) pause() {
-	if !c.over && c.departure.Pause() {
+	if !c.over && c.departure.Pause(0) {
 		c.drain()
 	}
 }

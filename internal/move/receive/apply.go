@@ -145,6 +145,9 @@ func (in *intake) seal(ctx context.Context, s protocol.Seal) (settled <-chan boo
 	if guest := in.loader.Guest(); guest != nil {
 		left[protocol.Memory] = guest.Tree()
 		image.Machine, sums.Memory = guest, left[protocol.Memory].Root()
+		if guest.Emulator() != nil {
+			image.WarmUp = emulatorWarmUp
+		}
 	}
 	if image.Report.Destination = sums; sums == s.Report.Source {
 		if err := in.restore(ctx); err != nil {

@@ -3,11 +3,18 @@ package receive
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
+
+// emulatorWarmUp is kept free in a freeze for an emulator, which must translate the guest's code afresh.
+const emulatorWarmUp = 100 * time.Millisecond
+
+// restoreWithin keeps an emulator that hangs from holding its session for ever.
+const restoreWithin = 5 * time.Second
 
 // restore readies the held process to run, which must be certain before READY.
 func (in *intake) restore(ctx context.Context) error {
@@ -16,6 +23,8 @@ func (in *intake) restore(ctx context.Context) error {
 		return nil
 	}
 	in.loader.Spent = true
+	ctx, cancel := context.WithTimeoutCause(ctx, restoreWithin, errors.New("the emulator that was to continue the guest does not answer"))
+	defer cancel()
 	err := e.Restore(ctx)
 	if errors.Is(err, guest.ErrUnfit) {
 		return protocol.Refuse("at %s, %v", in.Self, err)

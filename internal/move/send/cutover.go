@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
@@ -90,12 +91,19 @@ func (m *migration) freeze() error {
 	t, s, a := m.transfer, m.transfer.sender, m.attempt
 	var paused bool
 	took := move.StartLaps()
-	if s.mover.cfg.Site.Do(func() { paused = a.departure.Pause() }); !paused {
+	if err := s.source.Guest().Stoppable(); err != nil {
+		m.putOff(err)
+		return err
+	}
+	if s.mover.cfg.Site.Do(func() { paused = a.departure.Pause(m.policy.Path.MinRTT) }); !paused {
 		a.over()
 		return nil
 	}
 	s.tracker.update(func(p *Progress) { p.Stage, p.Pauses = Cutover, p.Pauses+1 })
 	if err := m.still(); err != nil {
+		if errors.Is(err, guest.ErrDiskBusy) {
+			m.putOff(err)
+		}
 		return err
 	}
 	took.Lap("pause")
@@ -140,8 +148,8 @@ func (m *migration) seal(pages int) *protocol.Seal {
 // still waits until neither memory nor disk can change.
 func (m *migration) still() error {
 	s, a := m.transfer.sender, m.attempt
-	if guest := s.source.Guest(); guest != nil {
-		if err := guest.Still(a.live); err != nil {
+	if machine := s.source.Guest(); machine != nil {
+		if err := machine.Still(a.live); err != nil {
 			return fmt.Errorf("pause the desktop: %w", err)
 		}
 	}

@@ -47,6 +47,7 @@ type sender struct {
 	churn   churnMeter
 
 	checkpoints policy.Checkpoints
+	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
 
 	mu       sync.Mutex
 	goal     goal

@@ -56,17 +56,6 @@ func (m *migration) survey(ctx context.Context) (err error) {
 	return nil
 }
 
-// checkpoint has an emulator save its devices into memory, once there is a session to send them in.
-func (m *migration) checkpoint(ctx context.Context) error {
-	began, e := time.Now(), m.transfer.sender.source.Guest().Emulator()
-	if e == nil || m.transfer.session == nil || !m.policy.WantsCheckpoint(began) {
-		return nil
-	}
-	err := e.Checkpoint(ctx)
-	m.policy.Checkpointed(time.Now(), time.Since(began))
-	return err
-}
-
 // watch scans a moving desktop through its long rounds. That shows which pages are hot, and refuses a runaway early.
 func (m *migration) watch() (stop func()) {
 	t := m.transfer

@@ -1,0 +1,45 @@
+//go:build external
+
+package qemu
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/process"
+)
+
+func TestAGuestWithALongQueueOfLargeWritesIsNotStopped(t *testing.T) {
+	r := newRig(t, process.TrackAuto)
+	r.memory = 512 * mib
+	v := r.running(`for i in 1 2 3 4 5 6 7 8; do (sleep 2; dd if=/dev/zero of=/dev/vda bs=36M seek=1 count=1 oflag=direct status=none; echo wro''te) & done; echo read''y`)
+	v.says("ready", 1)
+	r.stalled.Store(true)
+	require.Eventually(t, func() bool { return r.waiting.Load() > 0 }, patience, time.Millisecond)
+	var err error
+	require.Eventually(t, func() bool { err = v.Checkpoint(t.Context()); return err != nil }, time.Minute, time.Second)
+	require.ErrorIs(t, err, guest.ErrDiskBusy)
+
+	r.stalled.Store(false)
+	v.says("wrote", 8)
+	require.NoError(t, v.Checkpoint(t.Context()))
+	require.Positive(t, v.LastStop())
+}
+
+func TestThePowerButtonDoesNotKeepAGuestThatWaitsForItsDiskFromPausing(t *testing.T) {
+	r := newRig(t, process.TrackAuto)
+	v := r.running(`echo read''y; sleep 2; dd if=/dev/zero of=/dev/vda bs=4k seek=16384 count=1 oflag=direct & sleep 1; echo resta''rting; sleep 1; reboot -nf`)
+	v.says("ready", 1)
+	r.stalled.Store(true)
+	v.says("restarting", 1)
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) { // nothing shows when QEMU has begun to wait
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		require.NoError(t, v.PressPowerButton(ctx))
+		cancel()
+	}
+	v.pause()
+}

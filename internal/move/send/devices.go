@@ -1,0 +1,70 @@
+package send
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// answerWithin is how long a transfer waits for an emulator, and hungAfter how long a move does.
+const answerWithin, hungAfter = 5 * time.Second, 3 * answerWithin
+
+var errHung = errors.New("the guest's emulator does not answer")
+
+// checkpoint has an emulator save its devices into memory, once there is a session to send them in.
+func (m *migration) checkpoint(ctx context.Context) error {
+	began, s := time.Now(), m.transfer.sender
+	machine := s.source.Guest()
+	if machine.Emulator() == nil || m.transfer.session == nil || !m.policy.WantsCheckpoint(began) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin, errHung)
+	defer cancel()
+	err := machine.Stoppable()
+	if err == nil {
+		err = machine.Emulator().Checkpoint(ctx)
+	}
+	if errors.Is(err, errHung) {
+		s.mover.cfg.Site.Do(func() {
+			if s.mover.cfg.Site.Agent.Hosting(s.source.Record.Name).Running { // with no lease it is meant to stand still
+				s.unanswered += answerWithin
+			}
+		})
+		if s.unanswered >= hungAfter {
+			s.unanswered = 0
+			m.stopped(hungAfter, errHung.Error())
+			return protocol.Refuse("%v; 'driftdesk desktop stop --force' ends it", err)
+		}
+		return fmt.Errorf("%w within %v", err, answerWithin)
+	}
+	took, waited := cmp.Or(machine.Emulator().LastStop(), time.Since(began)), s.unanswered
+	switch s.unanswered = 0; {
+	case errors.Is(err, guest.ErrDiskBusy):
+		m.putOff(err)
+	case err != nil:
+		return err
+	default:
+		m.policy.Checkpointed(time.Now(), took)
+		m.stopped(waited+took, "a move had its devices saved")
+	}
+	return nil
+}
+
+// putOff notes why the guest cannot be stopped just now.
+func (m *migration) putOff(why error) {
+	m.policy.CheckpointPutOff(time.Now(), why)
+	m.transfer.sender.tracker.update(func(p *Progress) { p.Reason = why.Error() })
+}
+
+// stopped records a stop of the guest, if it broke the limit.
+func (m *migration) stopped(length time.Duration, cause string) {
+	if s := m.transfer.sender; length > 2*policy.ReadyDeadline {
+		s.mover.cfg.Site.Do(func() { s.mover.cfg.Site.Agent.RecordStop(s.source.Record.Name, length, cause) })
+	}
+}
