@@ -12,6 +12,7 @@ var doubts = map[ledger.Doubt]string{
 	ledger.Damaged:  "are damaged, and may be the best that is left",
 	ledger.Unlisted: "its ledger does not list",
 	ledger.Twin:     "ran here by mistake, or were about to, while other sites had their desktops",
+	ledger.Later:    "may be later than the disks that their desktops went on from",
 	ledger.Namesake: "belong to earlier desktops of these names",
 }
 

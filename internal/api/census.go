@@ -31,20 +31,14 @@ func (s *server) listDesktops(ctx context.Context, sites []cluster.Site, user st
 }
 
 func (s *server) listDesktopsAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
-	return census(sites, q.GetUser() != "" && len(sites) > 1, func(sites []cluster.Site) ([]*apiv1.Desktop, []string) { return s.listOnce(ctx, sites, q) })
+	return census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+		return s.listOnce(ctx, sites, q)
+	})
 }
 
 // listOnce joins the sites' lists as they are.
 func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
-	here := func() ([]*apiv1.Desktop, error) {
-		all, err := s.residents(ctx, q)
-		if q.GetNamesOnly() {
-			for i, d := range all {
-				all[i] = &apiv1.Desktop{Name: d.GetName(), User: d.GetUser(), Epoch: d.GetEpoch()}
-			}
-		}
-		return all, err
-	}
+	here := func() ([]*apiv1.Desktop, error) { return s.residents(ctx, q) }
 	return list(ctx, s, sites, here, func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
 		q := proto.CloneOf(q)
 		q.Site = string(site)
@@ -53,16 +47,36 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 	})
 }
 
-// census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where
-// the higher epoch counts, or in none. A check asks again those that answered, and misses it only if it moves again.
-func census(sites []cluster.Site, check bool, ask func([]cluster.Site) ([]*apiv1.Desktop, []string)) ([]*apiv1.Desktop, []string) {
-	desktops, unreachable := ask(sites)
-	if check {
-		later, silent := ask(without(sites, unreachable))
-		desktops, unreachable = append(later, desktops...), append(unreachable, silent...)
+// census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch
+// counts, or in none. So those that answered are asked for their names again, and for their lists if that shows one more.
+// A desktop is then missed only if it has changed site during each round.
+func census(sites []cluster.Site, q *apiv1.ListDesktopsRequest, ask func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string),
+) (desktops []*apiv1.Desktop, unreachable []string) {
+	round := func(q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
+		found, silent := ask(without(sites, unreachable), q)
+		unreachable = append(unreachable, silent...)
+		return found
 	}
-	return latest(desktops), unreachable
+	if desktops = latest(round(q)); len(sites) < 2 {
+		return desktops, unreachable
+	}
+	missing := func(d *apiv1.Desktop) bool {
+		_, found := slices.BinarySearchFunc(desktops, d.GetName(), func(d *apiv1.Desktop, name string) int { return cmp.Compare(d.GetName(), name) })
+		return !found
+	}
+	names := proto.CloneOf(q)
+	if names.NamesOnly = true; q.GetUser() != "" || q.GetNamesOnly() { // which is no longer than that
+		return latest(append(round(q), desktops...)), unreachable
+	}
+	named := round(names)
+	for try := 0; try < maxRecounts && slices.ContainsFunc(named, missing); try++ {
+		desktops = latest(append(round(q), desktops...))
+	}
+	return desktops, unreachable
 }
+
+// maxRecounts ends the search for a desktop that has been deleted since it was named.
+const maxRecounts = 2
 
 // latest sorts desktops by name, and keeps the highest epoch of each.
 func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
@@ -82,16 +96,20 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 		return wanted == "" || wanted == name || q.GetAnyCase() && strings.EqualFold(wanted, name)
 	}
 	var views []view
+	var desktops []*apiv1.Desktop
 	err := s.read(func(state *ledger.State) {
 		for _, d := range state.Desktops {
-			if (d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident) && matches(q.GetUser(), d.User) && matches(q.GetName(), d.Name) {
+			switch listed := d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident; {
+			case !listed || !matches(q.GetUser(), d.User) || !matches(q.GetName(), d.Name):
+			case q.GetNamesOnly():
+				desktops = append(desktops, &apiv1.Desktop{Name: d.Name, User: d.User, Epoch: uint64(d.Epoch)})
+			default:
 				views = append(views, s.viewOf(state, d))
 			}
 		}
 	})
-	desktops := make([]*apiv1.Desktop, len(views))
-	for i, v := range views {
-		desktops[i] = s.describe(v)
+	for _, v := range views {
+		desktops = append(desktops, s.describe(v))
 	}
 	return desktops, err
 }

@@ -12,7 +12,7 @@ import (
 func TestACheckedCensusFindsADesktopThatMovedBetweenTwoAnswers(t *testing.T) {
 	moved, stayed, changed := &apiv1.Desktop{Name: "moved", Epoch: 2}, &apiv1.Desktop{Name: "stayed", Epoch: 1}, &apiv1.Desktop{Name: "stayed", Epoch: 1, User: "ann"}
 	var asked [][]cluster.Site
-	desktops, unreachable := census([]cluster.Site{"a", "b", "c", "d"}, true, func(sites []cluster.Site) ([]*apiv1.Desktop, []string) {
+	desktops, unreachable := census([]cluster.Site{"a", "b", "c", "d"}, &apiv1.ListDesktopsRequest{User: "ann"}, func(sites []cluster.Site, _ *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
 		if asked = append(asked, sites); len(asked) == 1 {
 			return []*apiv1.Desktop{stayed}, []string{"c"}
 		}
@@ -21,4 +21,17 @@ func TestACheckedCensusFindsADesktopThatMovedBetweenTwoAnswers(t *testing.T) {
 	require.Equal(t, [][]cluster.Site{{"a", "b", "c", "d"}, {"a", "b", "d"}}, asked)
 	require.Equal(t, []*apiv1.Desktop{moved, changed}, desktops)
 	require.Equal(t, []string{"c", "d"}, unreachable)
+}
+
+func TestAListOfAllDesktopsMissesNoneThatMovedBetweenTwoAnswers(t *testing.T) {
+	moved, rounds := &apiv1.Desktop{Name: "moved", Site: "b"}, 0
+	desktops, _ := census([]cluster.Site{"a", "b"}, new(apiv1.ListDesktopsRequest), func(_ []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+		if rounds++; rounds == 1 {
+			return nil, nil
+		} else if q.GetNamesOnly() {
+			return []*apiv1.Desktop{{Name: "moved"}}, nil
+		}
+		return []*apiv1.Desktop{moved}, nil
+	})
+	require.Equal(t, []*apiv1.Desktop{moved}, desktops)
 }

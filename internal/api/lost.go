@@ -135,7 +135,7 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) 
 		case r.err == nil:
 			answer.Consequences = append(answer.Consequences, r.value.GetConsequences()...)
 			answer.Risks = append(answer.Risks, r.value.GetRisks()...)
-		case connect.CodeOf(r.err) == connect.CodeFailedPrecondition:
+		case connect.CodeOf(r.err) == connect.CodeFailedPrecondition && !s.siteLost(lost): // or it is too late to refuse, and that site gets the proof
 			return nil, r.err
 		default:
 			answer.UnreachableSites = append(answer.UnreachableSites, string(others[i]))
@@ -147,9 +147,11 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) 
 // loseSiteHere is one site's part. It refuses if it can reach the lost site.
 func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
 	var look ledger.Look
+	proof, proven := s.proveLoss(ctx, lost), false
 	waiting := ledger.NewState(s.self.Site()) // a copy of what the cutovers to that site need
 	err := s.read(func(state *ledger.State) {
 		look, waiting.Version, waiting.LostSites = s.Site.Agent.Look(), state.Version, maps.Clone(state.LostSites)
+		_, proven = state.LossProofs[lost]
 		for name, d := range state.Desktops {
 			if d.LeavingFor(lost) {
 				waiting.Desktops[name] = d
@@ -191,17 +193,25 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 		}
 	})
 	switch {
-	case err != nil || !confirm || done:
+	case err != nil || !confirm || done && (proven || proof == cluster.Proof{} || !waiting.Guarded()):
 	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
 		err = unavailable("node %s stood still for too long to act on the order", s.self)
 	case waiting.Guarded():
-		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look}, string(lost))
+		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	case len(known.unreachable) > 0 && len(stakes) > 0: // this ledger would resume them at once
 		err = noQuorum(cluster.Site(known.unreachable[0]))
 	default:
 		err = s.applyNow(ctx, c, string(lost))
 	}
 	return &apiv1.DeclareLostResponse{Consequences: found.sentences(), Risks: slices.Sorted(maps.Keys(stakes))}, err
+}
+
+// proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.
+func (s *server) proveLoss(ctx context.Context, site cluster.Site) cluster.Proof {
+	if proof := cluster.ProveLoss(callerOf(ctx).Key(), site); s.Roster.Proves(proof, site) {
+		return proof
+	}
+	return cluster.Proof{}
 }
 
 // answers reports whether any node of a site does.

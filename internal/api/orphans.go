@@ -136,8 +136,11 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 		return nil, invalid("the checkpoint's root: %.200s", err.Error())
 	}
 	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
-		adopt := ledger.Adopt{Sighting: sightingOf(lost)}
-		s.Site.Do(func() { adopt = s.Site.Agent.Adoption(adopt.Sighting) })
+		adopt, guarded := ledger.Adopt{Sighting: sightingOf(lost)}, false
+		s.Site.Do(func() { adopt, guarded = s.Site.Agent.Adoption(adopt.Sighting), s.Site.Agent.State().Guarded() })
+		if c.GetEpoch() < lost.GetDeletedEpoch() && !guarded {
+			return ledger.Recover{}, fmt.Errorf("desktop %s was deleted after its checkpoint, and to bring it back deleted %w", lost.GetName(), ledger.ErrTooNew)
+		}
 		if err := s.commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err
 		}
@@ -151,8 +154,8 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 	if d.Presence != ledger.Resident || d.Spec.ID != lost.GetId() {
 		return nil, errDecided(d.Name)
 	}
-	if d.Host.Node != s.self { // which alone knows how its boot goes
-		answer, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name})
+	if d.Host.Node != s.self || d.Deletion != nil { // the host alone knows how its boot goes
+		answer, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name, WithDeleted: true})
 		return &apiv1.RecoverDesktopResponse{Desktop: answer.GetDesktop()}, err
 	}
 	desktop, err := s.booted(ctx, d.Name)
@@ -184,6 +187,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
+		c.Recovery.KeepFor = s.KeepDeleted
 		for _, site := range s.Roster.Sites() {
 			if slices.Contains(lost.GetStandbySites(), string(site)) {
 				c.Recovery.Standbys = append(c.Recovery.Standbys, site)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -120,7 +121,15 @@ func (s *server) planRecovery(ctx context.Context) (*recovery, error) {
 	if err != nil {
 		return nil, err
 	} else if restart == nil {
-		return s.planRepairs()
+		p, err := s.planRepairs()
+		stuck := ledger.NewState(s.self.Site())
+		for _, r := range p.repairs {
+			if r.desktop.Recovering() {
+				stuck.Desktops[r.desktop.Name] = r.desktop
+			}
+		}
+		p.sayCheckpoints(s.sightingsOf(ctx, stuck, func(*ledger.Desktop) bool { return true }), slices.Collect(maps.Values(stuck.Desktops)))
+		return p, err
 	}
 	if err := s.errIfListening(ctx, restart); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
@@ -73,6 +74,7 @@ func (s *server) planRepairs() (*recovery, error) {
 // planRestart says what it does to restart the ledger.
 func planRestart(r *site.Recovery, known sightings) *recovery {
 	p, found := &recovery{plan: plan{risks: risks{}}, known: known}, findings{}
+	var thin []*ledger.Desktop // with too few replicas left to be sure of their last writes
 	state, silent, residents := r.State, enumerate(r.Silent), 0
 	for _, d := range state.Desktops {
 		if seen, ok := known.departure(state, d); ok {
@@ -84,6 +86,9 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 			residents++
 		}
 		found.addLoss(p.risks, state, d, loss{r.Silent, r.LockOut, func(m cluster.Member) bool { return r.Present[m] }})
+		if d.WritableBy(r.Silent) {
+			thin = append(thin, d)
+		}
 	}
 	p.risks.add("ledger")
 	for _, node := range r.Silent {
@@ -105,5 +110,22 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 		p.say("a desktop that lately moved to %s, which did not answer, may run here as well", enumerate(known.unreachable))
 	}
 	p.consequences = append(p.consequences, found.sentences()...)
+	p.sayCheckpoints(known, thin)
 	return p
+}
+
+// sayCheckpoints names the checkpoints at other sites of desktops that may go on from an earlier disk (R7).
+func (p *plan) sayCheckpoints(known sightings, desktops []*ledger.Desktop) {
+	var lines []string
+	for _, d := range desktops {
+		for _, seen := range known.byName[d.Name] {
+			if kept := seen.GetDesktop().GetCheckpoints(); len(kept) > 0 && seen.GetDesktop().GetId() == d.Spec.ID {
+				lines = append(lines, fmt.Sprintf("%s has a checkpoint on %s from %s, which may be later than the disk that is left", d.Name, kept[0].GetNode(), show.Time(kept[0].GetAsOf())))
+			}
+		}
+	}
+	if slices.Sort(lines); len(lines) > 0 {
+		p.consequences = append(p.consequences, lines...)
+		p.say("those checkpoints are set aside, for 'driftdesk node export'; to boot from checkpoints instead, switch this site off and see 'driftdesk site declare-lost'")
+	}
 }

@@ -101,6 +101,7 @@ func (k sightings) lostDesktops() (desktops []*apiv1.LostDesktop) {
 		merged := &apiv1.LostDesktop{Name: name, Id: d.GetId(), Site: d.GetSite(), Epoch: d.GetEpoch()}
 		for _, seen := range k.byName[name] {
 			if other := seen.GetDesktop(); other.GetId() == d.GetId() {
+				merged.DeletedEpoch = max(merged.GetDeletedEpoch(), other.GetDeletedEpoch())
 				merged.StandbySites = append(merged.StandbySites, other.GetStandbySites()...)
 				merged.Checkpoints = append(merged.Checkpoints, other.GetCheckpoints()...)
 			}
@@ -153,7 +154,8 @@ func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRe
 }
 
 func sightingOf(d *apiv1.LostDesktop) ledger.Sighting {
-	return ledger.Sighting{Name: d.GetName(), ID: d.GetId(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch())}
+	return ledger.Sighting{Name: d.GetName(), ID: d.GetId(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch()),
+		Setbacks: ledger.Setbacks{Trashed: cluster.Epoch(d.GetDeletedEpoch())}}
 }
 
 func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsRequest) (*apiv1.ListSightingsResponse, error) {
@@ -201,9 +203,12 @@ func sightingsIn(state *ledger.State, q *apiv1.ListSightingsRequest) (all []*api
 	for _, name := range names {
 		d := state.Desktop(name)
 		seen := &apiv1.Sighting{
-			Desktop: &apiv1.LostDesktop{Name: name, Id: d.Spec.ID, Site: string(d.Site), Epoch: uint64(d.Sighting().Epoch)},
+			Desktop: &apiv1.LostDesktop{Name: name, Id: d.Spec.ID, Site: string(d.Site), Epoch: uint64(d.Sighting().Epoch), DeletedEpoch: uint64(d.Sighting().Trashed)},
 			Erased:  d.Presence == ledger.Deleted, Orphaned: state.Orphaned(d),
 			Owned: d.Presence == ledger.Resident && (d.Attempt == nil || d.Attempt.Inbound() || lost(d.Attempt.To.Site())),
+		}
+		if d.Presence == ledger.Away { // which is all that a site in protocol version 2 told of a deletion
+			seen.Desktop.DeletedEpoch = max(seen.GetDesktop().GetDeletedEpoch(), uint64(d.Purged))
 		}
 		if d.Presence == ledger.Away && len(d.Replicas) > 0 {
 			seen.Desktop.StandbySites = []string{string(state.Site)}

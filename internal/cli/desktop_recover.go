@@ -108,11 +108,15 @@ func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
 	for _, d := range desktops {
 		c, since := bestCheckpoint(d), "all: no checkpoint"
 		if c != nil {
-			since = show.Time(c.GetAsOf())
+			since = show.Time(c.GetAsOf()) + either(comesBackDeleted(d), " (deleted since)", "")
 		}
 		rows = append(rows, []string{d.GetName(), c.GetUser(), d.GetSite(), strings.Join(d.GetStandbySites(), " "), c.GetNode(), since, age(c.GetAsOf())})
 	}
 	show.Table(w, rows)
+}
+
+func comesBackDeleted(d *apiv1.LostDesktop) bool {
+	return bestCheckpoint(d).GetEpoch() < d.GetDeletedEpoch()
 }
 
 func bestCheckpoint(d *apiv1.LostDesktop) *apiv1.Checkpoint {
@@ -151,7 +155,9 @@ func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {
 		row := []string{r.GetLost().GetName(), either(r.GetDiscarded(), "discarded", "lost"), "", "", r.GetError()}
 		if d := r.GetDesktop(); d != nil {
 			row[1], row[2], row[3] = show.State(d.GetState()), d.GetHost(), show.Time(bestCheckpoint(r.GetLost()).GetAsOf())
-			if d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED {
+			if comesBackDeleted(r.GetLost()) {
+				row[1], row[4] = "deleted", "it had been deleted, and no token opens it: see 'driftdesk desktop restore'"
+			} else if d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED {
 				row[4] = "it was stopped, or its host lacks the memory: see 'driftdesk desktop start'"
 			}
 		}

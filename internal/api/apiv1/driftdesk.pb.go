@@ -11714,7 +11714,9 @@ type LostDesktop struct {
 	// The sites that hold a standby of it.
 	StandbySites []string `protobuf:"bytes,5,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
 	// The best first. With none, the desktop cannot be recovered.
-	Checkpoints   []*Checkpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Checkpoints []*Checkpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Of its latest deletion that is known, if any. From an earlier checkpoint it comes back deleted.
+	DeletedEpoch  uint64 `protobuf:"varint,7,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11789,6 +11791,13 @@ func (x *LostDesktop) GetCheckpoints() []*Checkpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *LostDesktop) GetDeletedEpoch() uint64 {
+	if x != nil {
+		return x.DeletedEpoch
+	}
+	return 0
 }
 
 // A desktop's disk as it was at one moment, which one node of a standby has kept.
@@ -14045,14 +14054,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
-	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xbc\x01\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xe1\x01\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\x12:\n" +
-	"\vcheckpoints\x18\x06 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\"\xc1\x01\n" +
+	"\vcheckpoints\x18\x06 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\x12#\n" +
+	"\rdeleted_epoch\x18\a \x01(\x04R\fdeletedEpoch\"\xc1\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +

@@ -95,6 +95,7 @@ type SetUser struct {
 func (c SetUser) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if d.User != c.User {
+			t.handOver(d, c.User)
 			d.Access = Access{User: c.User, Pin: d.Pin}
 			d.endUsersMove(t.now, "the desktop was taken from its user")
 		}

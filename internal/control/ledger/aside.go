@@ -14,6 +14,7 @@ const (
 	Damaged  Doubt = "damaged"  // and may yet be the best that is left
 	Unlisted Doubt = "unlisted" // the ledger has no record of giving it up
 	Twin     Doubt = "twin"     // its desktop had moved on, in entries that the ledger had lost
+	Later    Doubt = "later"    // a checkpoint from before its desktop went back to another disk
 	Namesake Doubt = "namesake" // its name has gone to another desktop
 )
 

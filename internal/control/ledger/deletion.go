@@ -94,6 +94,7 @@ func (c Trash) apply(t *txn) error {
 		}
 		t.recall(d, d.Standbys) // which stay listed, so that whichever site ends the desktop asks them all
 		d.Purged = d.Epoch
+		t.noteTrashed(d)
 		return nil
 	})
 }

@@ -129,6 +129,9 @@ type Desktop struct {
 	// Recovery waits for the name's registrar. It is replaced, never changed.
 	Recovery *Recovery `cbor:",omitempty"`
 
+	// HandedOver is the latest change of user that a standby's site has been told of.
+	HandedOver Revocation `cbor:",omitzero"`
+
 	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
 	Worth  float64
 	Valued time.Time

@@ -17,11 +17,16 @@ type Sighting struct {
 	Site     cluster.Site
 	Epoch    cluster.Epoch
 	Deleted  bool
+	Setbacks
 }
 
 // Sighting returns the latest that the record knows of.
 func (d *Desktop) Sighting() Sighting {
-	return Sighting{Name: d.Name, ID: d.Spec.ID, Site: d.Site, Epoch: max(d.Epoch, d.Outranks), Deleted: d.Presence == Deleted}
+	seen := Sighting{Name: d.Name, ID: d.Spec.ID, Site: d.Site, Epoch: max(d.Epoch, d.Outranks), Deleted: d.Presence == Deleted, Setbacks: d.Setbacks}
+	if d.Held { // it may be a stale twin that was deleted
+		seen.Trashed = 0
+	}
+	return seen
 }
 
 // Knows reports whether the site has acted on a sighting of the epoch, or a later one.
@@ -63,6 +68,9 @@ func (c Learn) apply(t *txn) error {
 }
 
 func (d *Desktop) learn(s Sighting) error {
+	if s.ID == d.Spec.ID && d.Presence == Away {
+		d.merge(s.Setbacks)
+	}
 	if s.Epoch <= d.Epoch {
 		return nil
 	}
@@ -73,7 +81,7 @@ func (d *Desktop) learn(s Sighting) error {
 		d.become(Spec{ID: s.ID})
 	}
 	d.Presence, d.Site, d.Epoch, d.Highest = Away, s.Site, s.Epoch, max(d.Highest, s.Epoch)
-	if s.Deleted {
+	if d.merge(s.Setbacks); s.Deleted {
 		d.Presence = Deleted
 	}
 	return nil

@@ -182,8 +182,14 @@ func (c Purge) apply(t *txn) error {
 		if d.Presence == Resident || d.Attempt != nil {
 			return ErrBusy
 		}
+		if t.Guarded() && t.Orphaned(d) && d.Spec.ID == c.ID && d.Epoch > c.Epoch { // it was restored, and nobody could send this copy again
+			d.Purged = c.Epoch
+			return nil
+		}
 		err := d.learn(c.Sighting)
-		d.vacate()
+		if d.vacate(); t.Guarded() {
+			d.Recovery = nil
+		}
 		d.Purged = c.Epoch
 		return err
 	})

@@ -45,6 +45,7 @@ type History struct {
 	Marks map[aspect]mark `cbor:",omitempty"` // replaced, never changed
 
 	Access
+	Setbacks
 }
 
 // An Outcome says how a move ended.

@@ -68,7 +68,7 @@ func (c Grant) apply(t *txn) error {
 		return ErrStale
 	}
 	if d := t.Desktop(c.Name); d.Spec.ID == c.ID && t.Orphaned(d) {
-		return t.edit(c.Name, func(d *Desktop) error { return t.recover(d, c.Epoch) })
+		return t.grantRecovery(c)
 	}
 	claim, claimed := t.Claims[c.Name]
 	if claimed = claimed && claim.ID == c.ID; claimed {

@@ -43,8 +43,12 @@ func (d *Desktop) LeavingFor(site cluster.Site) bool {
 
 // MayHearOf reports whether another site's word is enough to lose this one. Only an operator may end the doubt about a cutover (X5).
 func (s *State) MayHearOf(lost cluster.Site) bool {
-	return s.Version >= LoseSite{Hearsay: true}.needs() && lost != s.Site && !s.LostSites[lost] &&
-		len(s.matching(func(d *Desktop) bool { return d.LeavingFor(lost) })) == 0
+	return s.Version >= LoseSite{Hearsay: true}.needs() && lost != s.Site && !s.LostSites[lost] && !s.WaitsFor(lost)
+}
+
+// WaitsFor reports whether any attempt waits for the site's verdict.
+func (s *State) WaitsFor(site cluster.Site) bool {
+	return len(s.matching(func(d *Desktop) bool { return d.LeavingFor(site) })) > 0
 }
 
 // Stranded reports whether the desktop's attempt waits for the verdict of a site that has been lost (R6).
@@ -57,9 +61,9 @@ func (s *State) ComingFromLost(d *Desktop) bool {
 	return d.Attempt.Inbound() && s.LostSites[d.Attempt.From.Node.Site()]
 }
 
-// MovedOn reports whether a sighting shows that the desktop's attempt passed ownership, and that the desktop then left the lost site or ended.
+// MovedOn reports whether a sighting shows that the desktop's attempt passed ownership, and that the desktop then left the lost site or was deleted.
 func (s *State) MovedOn(d *Desktop, lost cluster.Site, seen Sighting) bool {
-	return d.LeavingFor(lost) && seen.Epoch > d.Attempt.Epoch && (seen.Deleted || seen.Site != s.Site && seen.Site != lost && !s.LostSites[seen.Site])
+	return d.LeavingFor(lost) && seen.Epoch > d.Attempt.Epoch && (seen.Deleted || seen.Trashed > d.Attempt.Epoch || seen.Site != s.Site && seen.Site != lost && !s.LostSites[seen.Site])
 }
 
 // LoseSite locks another site out for good (X5). In a guarded ledger, the attempts towards it stay open until EndDoubt.

@@ -56,7 +56,7 @@ func TestANodeThatWasUpMeanwhileIsNotLost(t *testing.T) {
 	f.judge("a/3", Up)
 	f.judge("a/3", Down)
 	require.ErrorIs(t, f.try(late), ErrOvertaken)
-	require.ErrorIs(t, f.try(LoseSilentSite{"b", Look{f.Index, 0}}), ErrOvertaken)
+	require.ErrorIs(t, f.try(LoseSilentSite{Site: "b", Look: Look{f.Index, 0}}), ErrOvertaken)
 	f.do(LoseSilentNode{"a/3", Look{f.Index, 1}})
 	require.True(t, f.LockedOut("a/3"))
 }

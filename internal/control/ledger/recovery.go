@@ -21,15 +21,16 @@ var ErrNotLost = errors.New("is not a lost desktop of which this site has a copy
 type Checkpoint struct {
 	Root    page.Hash // of the overlay
 	Epoch   cluster.Epoch
-	At      time.Time // by its host's clock
-	Stopped bool      `cbor:",omitempty"`
-	Commute Commute   `cbor:",omitzero"`
-	Access  Access    `cbor:",omitzero"`
+	At      time.Time     // by its host's clock
+	Stopped bool          `cbor:",omitempty"`
+	Commute Commute       `cbor:",omitzero"`
+	Access  Access        `cbor:",omitzero"`
+	Rewound cluster.Epoch `cbor:",omitempty"`
 }
 
 // Checkpoint describes a resident whose overlay had the root at the given time.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
-	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}}
+	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound}
 }
 
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
@@ -44,6 +45,7 @@ type Recovery struct {
 	Floor      store.Position `cbor:",omitzero"`  // at which the replicas held the checkpoint's disk
 	Standbys   []cluster.Site `cbor:",omitempty"` // the other sites that hold one
 	Discard    bool           `cbor:",omitempty"` // erases the desktop instead
+	KeepFor    time.Duration  `cbor:",omitempty"` // if it comes back deleted
 }
 
 // Adopt makes its proposer the keeper of an orphaned standby, so that it can put its checkpoint back. The sighting is the latest of the desktop.
@@ -147,7 +149,8 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	}
 	was := r.Checkpoint
 	d.Highest = max(d.Highest, epoch-1)
-	d.History = History{Commute: was.Commute, Access: was.Access}.clone()
+	d.History = History{Commute: was.Commute, Access: d.access(was), Setbacks: d.Setbacks}.clone()
+	d.merge(Setbacks{Rewound: was.Rewound})
 	d.Standbys = slices.DeleteFunc(slices.Clone(r.Standbys), func(site cluster.Site) bool { return site == t.Site || t.LostSites[site] })
 	if r.Discard {
 		d.Highest = max(d.Highest, epoch) // the registrar must take the deletion for news

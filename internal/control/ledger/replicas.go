@@ -173,6 +173,9 @@ type Assign struct {
 	Host  cluster.Member
 
 	Unlistings uint64
+
+	// Unsure means that too few replicas were read to rule out a later disk.
+	Unsure bool `cbor:",omitempty"`
 }
 
 func (c Assign) apply(t *txn) error {
@@ -180,6 +183,9 @@ func (c Assign) apply(t *txn) error {
 		i := indexOf(d.Replicas, c.Host.Node)
 		if !d.Recovering() || d.Epoch != c.Epoch || d.Unlistings != c.Unlistings || i < 0 || !t.Live(c.Host) {
 			return ErrStale
+		}
+		if c.Unsure {
+			t.rewind(d)
 		}
 		if d.Salvage || d.Leave.Epoch == d.Epoch {
 			if d.Floor, d.Leave = (store.Position{}), (Leave{}); t.Guarded() {

@@ -64,6 +64,9 @@ func (t *txn) lift() {
 		if d.Presence == Resident && !d.Started && d.Attempt == nil {
 			d.renew(t.Index)
 		}
+		if d.Presence == Resident { // its disk was most likely restored with the ledger
+			t.rewind(d)
+		}
 	})
 }
 

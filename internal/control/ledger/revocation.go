@@ -18,10 +18,14 @@ type Revocation struct {
 	Token  pki.TokenID `cbor:",omitzero"`
 	User   string      `cbor:",omitempty"`
 	Before time.Time   `cbor:",omitzero"`
+
+	// Handover, made at Before, ends only the access that one desktop's checkpoints give.
+	Handover Handover `cbor:",omitzero"`
 }
 
+// equal allows for a site in protocol version 2, which confirms a handover without that field.
 func (r Revocation) equal(other Revocation) bool {
-	return r.Token == other.Token && r.User == other.User && r.Before.Equal(other.Before)
+	return r.Token == other.Token && r.User == other.User && r.Before.Equal(other.Before) && (r.Handover == other.Handover || other.Handover == Handover{})
 }
 
 // spent reports whether every token that r ends is long expired.
@@ -64,16 +68,15 @@ type Revoke struct {
 func (c Revoke) apply(t *txn) error {
 	known := t.Revoked
 	for _, r := range c.Revocations {
-		if r.User == "" {
+		switch {
+		case r.Handover.Name != "" && t.Guarded():
+			t.noteHandover(r)
+		case r.User == "":
 			known.Tokens[r.Token] = true
-		} else if r.Before.After(known.Users[r.User]) {
+		case r.Before.After(known.Users[r.User]):
 			known.Users[r.User] = r.Before
 		}
-		for _, site := range c.Tell {
-			if site != t.Site && !t.LostSites[site] && !slices.ContainsFunc(known.Owed[site], r.equal) {
-				known.Owed[site] = append(known.Owed[site], r)
-			}
-		}
+		t.owe(r, c.Tell)
 	}
 	t.editAll(func(d *Desktop) bool {
 		return slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && known.ends(d.User, token) })
@@ -81,6 +84,25 @@ func (c Revoke) apply(t *txn) error {
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(t.now) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(t.now) })
 	return nil
+}
+
+func (t *txn) owe(r Revocation, sites []cluster.Site) {
+	for _, site := range sites {
+		if owed := t.Revoked.Owed[site]; site != t.Site && !t.LostSites[site] && !slices.ContainsFunc(owed, r.equal) {
+			t.Revoked.Owed[site] = append(owed, r)
+		}
+	}
+}
+
+// All returns the revocations that are in force, in an order that depends on nothing else.
+func (r Revocations) All() (all []Revocation) {
+	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), func(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }) {
+		all = append(all, Revocation{Token: id})
+	}
+	for _, user := range slices.Sorted(maps.Keys(r.Users)) {
+		all = append(all, Revocation{User: user, Before: r.Users[user]})
+	}
+	return all
 }
 
 // Delivered records that another site's ledger has some revocations.

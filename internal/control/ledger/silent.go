@@ -53,8 +53,9 @@ func (c LoseSilentNode) apply(t *txn) error {
 
 // LoseSilentSite is LoseSite, unless the order has had to wait since the look.
 type LoseSilentSite struct {
-	Site cluster.Site
-	Look Look
+	Site  cluster.Site
+	Look  Look
+	Proof cluster.Proof `cbor:",omitzero"` // for the sites that miss the order
 }
 
 func (LoseSilentSite) needs() int { return GuardedSince }
@@ -62,6 +63,12 @@ func (LoseSilentSite) needs() int { return GuardedSince }
 func (c LoseSilentSite) apply(t *txn) error {
 	if err := t.errIfLate(c.Look); err != nil {
 		return err
+	}
+	if c.Proof != (cluster.Proof{}) {
+		if t.LossProofs == nil {
+			t.LossProofs = map[cluster.Site]cluster.Proof{}
+		}
+		t.LossProofs[c.Site] = c.Proof
 	}
 	return LoseSite{Site: c.Site}.apply(t)
 }

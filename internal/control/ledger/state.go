@@ -54,6 +54,8 @@ type State struct {
 
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
 
+	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one
+
 	Marks map[setting]mark `cbor:",omitempty"` // of the latest order for each
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed

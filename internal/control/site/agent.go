@@ -121,6 +121,7 @@ type Agent struct {
 	spills          replica.Spills
 	failureDetector failureDetector
 	nameSync        nameSync
+	muster          muster
 	orderRunner     *orderRunner
 	reaper          *reaper
 	asides          *asides
@@ -151,6 +152,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.copies, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
+	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
 	a.loans.lent = map[string]*loan{}
 	a.ledger = ledger.New(ledger.Config{
@@ -269,14 +271,14 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) && (!local || !a.givesWayTo(msg)) {
 		_, raft := msg.(consensus.Raft)
 		if _, lost := msg.(Lost); raft || !local && !lost {
-			a.Send(from.Node, Lost{})
+			a.Send(from.Node, Lost{a.ledger.LossProofs[from.Node.Site()]})
 		}
 		return // but a census is answered, since that is how a lost node that restarts learns its fate
 	}
 	switch msg := msg.(type) {
 	case Lost:
 		if !local {
-			a.standing.heardLost(a.site(), from.Node)
+			a.standing.heardLost(a.site(), from.Node, msg.Proof)
 		} else if a.joined != 0 {
 			a.quit(ErrLost)
 		}
@@ -387,6 +389,7 @@ func (a *Agent) changed(names []string) {
 		a.cfg.Changed(record)
 	}
 	a.nameSync.follow()
+	a.muster.follow()
 	a.orderRunner.follow()
 	a.reaper.follow()
 	a.asides.follow()

@@ -144,6 +144,8 @@ func (d *desktop) syncCheckpoint() {
 	case k.busy:
 	case !k.loaded:
 		d.loadCheckpoint()
+	case d.rewound() != 0:
+		d.shelveCheckpoint()
 	case rec.Presence == ledger.Resident && k.kept != nil:
 		k.kept = nil
 		d.withCheckpoints(d.cfg.FS.RemoveAll, func(error) {})

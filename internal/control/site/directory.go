@@ -43,11 +43,18 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case Located:
 		if s := a.searches[msg.Search]; s != nil {
 			s.answered(msg)
+		} else if msg.Search == a.muster.search {
+			a.muster.answered(from.Site(), msg)
 		} else if e := a.tasks[msg.Name]; e != nil {
 			e.canvassed(from.Site(), msg)
 		}
+	case Prove:
+		a.standing.prove(from, msg.Site)
+	case Proven:
+		a.standing.heardLost(msg.Site, from, msg.Proof)
 	case ListNames:
 		a.nameSync.asked(from, msg)
+		a.repeatRevocations(from.Site(), msg)
 	case NameList:
 		a.nameSync.answered(from, msg)
 	}

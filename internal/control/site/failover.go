@@ -95,6 +95,7 @@ func (e *task) assign() {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
 	})
 	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
-		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings})
+		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
+		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure})
 	}
 }

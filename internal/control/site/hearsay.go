@@ -8,21 +8,35 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// A report is other sites' word that a site has been declared lost (N3, R4). It comes with no operator's token, and
-// acting on it cannot be undone. So one site's word is taken only if nobody denies it, and otherwise it takes two.
+// The messages by which a site that has heard of a loss gets its proof (N3). Any node answers for its site.
+type (
+	// Prove asks for it.
+	Prove struct{ Site cluster.Site }
+
+	// Proven answers, if there is one.
+	Proven struct {
+		Site  cluster.Site
+		Proof cluster.Proof
+	}
+)
+
+// A report is other sites' word that a site has been declared lost (N3, R4). Acting on it cannot be undone, so it takes an admin's proof.
+// While some admin's credential cannot give one, it takes two sites, or one that nobody denies.
 type report struct {
 	*standing
 	about cluster.Site
 	by    []cluster.Site
 	nonce uint64
 	due   clock.Time // when a denial is no longer waited for
+	heard clock.Time
+	proof cluster.Proof
 
 	denied, believed bool
 }
 
-// heardLost takes a node's word that a site, which may be this one, is lost.
-func (s *standing) heardLost(about cluster.Site, from cluster.Node) {
-	if about != s.site() && !s.ledger.MayHearOf(about) {
+// heardLost takes a node's word that a site, which may be this one, is lost. The proof may be empty.
+func (s *standing) heardLost(about cluster.Site, from cluster.Node, proof cluster.Proof) {
+	if s.ledger.LostSites[about] {
 		return
 	}
 	r := s.reports[about]
@@ -30,13 +44,43 @@ func (s *standing) heardLost(about cluster.Site, from cluster.Node) {
 		r = &report{standing: s, about: about, nonce: s.cfg.Rand.Uint64() | 1, due: s.now().Add(askFor)}
 		s.reports[about] = r
 		s.cfg.Loop.After(0, r.check)
-		s.cfg.Loop.After(2*tellEvery, func() { delete(s.reports, about) })
+		s.cfg.Loop.After(2*tellEvery, r.expire)
 	}
-	if !slices.Contains(r.by, from.Site()) {
+	if r.heard = s.now(); !slices.Contains(r.by, from.Site()) {
 		r.by = append(r.by, from.Site())
 	}
-	if len(r.by) > 1 {
+	switch {
+	case r.believed:
+	case s.cfg.Roster.Proves(proof, about):
+		r.proof = proof
 		r.believe()
+	case s.cfg.Roster.Emptied(about), len(r.by) > 1 && !r.needsProof():
+		r.believe()
+	case about != s.site() && proof == cluster.Proof{}:
+		s.Send(from, Prove{about})
+	}
+}
+
+func (s *standing) prove(to cluster.Node, site cluster.Site) {
+	if proof, ok := s.ledger.LossProofs[site]; ok {
+		s.Send(to, Proven{site, proof})
+	}
+}
+
+// missed reports whether any of the sites that another has lost is gone from the roster, and not yet lost here.
+// Nothing but a name sync would tell of it again, so that must not end yet.
+func (s *standing) missed(lost []cluster.Site) bool {
+	return slices.ContainsFunc(lost, func(site cluster.Site) bool { return s.cfg.Roster.Emptied(site) && !s.ledger.LostSites[site] })
+}
+
+func (r *report) needsProof() bool { return r.cfg.Roster.NeedsProof(r.cfg.Loop.Wall()) }
+
+// expire keeps a report that is repeated and undecided, since that holds back the lease of a node that was away. Its roster may lack the key.
+func (r *report) expire() {
+	if r.denied || r.believed || r.now().Sub(r.heard) > tellEvery {
+		delete(r.reports, r.about)
+	} else {
+		r.cfg.Loop.After(tellEvery, r.expire)
 	}
 }
 
@@ -47,7 +91,7 @@ func (r *report) check() {
 		witnesses = slices.DeleteFunc(r.others(), func(site cluster.Site) bool { return slices.Contains(r.by, site) })
 	}
 	switch {
-	case r.denied || r.believed:
+	case r.denied || r.believed || r.needsProof():
 	case r.now() >= r.due || len(witnesses) == 0:
 		r.believe()
 	default:
@@ -57,13 +101,21 @@ func (r *report) check() {
 }
 
 func (r *report) believe() {
-	if r.believed {
-		return
-	}
 	if r.believed = true; r.about == r.site() {
 		r.siteLost(r.by[0])
 		return
 	}
+	var c ledger.Command
+	switch {
+	case r.ledger.Guarded() && r.proof != cluster.Proof{}:
+		c = ledger.LoseSilentSite{Site: r.about, Look: r.Look(), Proof: r.proof}
+	case r.cfg.Roster.Emptied(r.about) && (r.ledger.Guarded() || !r.ledger.WaitsFor(r.about)): // also in a new ledger, which is in the first version
+		c = ledger.LoseSite{Site: r.about}
+	case r.ledger.MayHearOf(r.about):
+		c = ledger.LoseSite{Site: r.about, Hearsay: true}
+	default:
+		return
+	}
 	event := ledger.Event{Action: ledger.ActionSiteLost, Subject: string(r.about), Detail: "as an operator had told site " + string(r.by[0])}
-	r.Propose(ledger.Order{Command: ledger.LoseSite{Site: r.about, Hearsay: true}, Event: event}, nil)
+	r.Propose(ledger.Order{Command: c, Event: event}, nil)
 }

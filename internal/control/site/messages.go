@@ -1,6 +1,7 @@
 package site
 
 import (
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
@@ -24,7 +25,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
-	58: ListNames{}, 59: NameList{},
+	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},
 
 	70: Paused{}, 71: PausedHeard{},
 
@@ -36,7 +37,9 @@ var Messages = wire.NewUnion(map[byte]any{
 })
 
 // Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.
-type Lost struct{}
+type Lost struct {
+	Proof cluster.Proof `cbor:",omitzero"` // for a site
+}
 
 // Lane returns how one of Messages travels. Within a site, Relayed is Datagram.
 //

@@ -98,13 +98,15 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 func (m *nameSync) hearOfLosses(from cluster.Node, lost []cluster.Site) {
 	for _, site := range lost {
 		if site != m.site() {
-			m.standing.heardLost(site, from)
+			m.standing.heardLost(site, from, cluster.Proof{})
 		}
 	}
 }
 
 func (m *nameSync) answered(from cluster.Node, msg NameList) {
-	m.hearOfLosses(from, msg.Lost)
+	if m.hearOfLosses(from, msg.Lost); m.standing.missed(msg.Lost) {
+		return
+	}
 	site := from.Site()
 	call := m.parts[site]
 	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round && msg.Review != 0 || msg.After != call.after || len(msg.Roll) > maxRoll {

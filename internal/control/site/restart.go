@@ -102,6 +102,7 @@ func (s *survey) plan() (*Recovery, error) {
 // Recover carries out a plan. The site has a quorum again after an election.
 func (a *Agent) Recover(r *Recovery) {
 	r.State.Restart(r.Restart, a.cfg.Loop.Wall())
+	r.State.Rewind(r.Restart, a.cfg.Loop.Wall())
 	a.member.Force(r.State.Snapshot()())
 }
 

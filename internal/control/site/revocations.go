@@ -38,6 +38,20 @@ func (a *Agent) announceRevocations() {
 	a.announceAlarm.In(announceRepeat)
 }
 
+// repeatRevocations owes a site all revocations again as it begins a name sync. It may be new, have lost
+// entries, or be about to recover a desktop whose tokens a lost site had no time to tell it of.
+func (a *Agent) repeatRevocations(site cluster.Site, q ListNames) {
+	if q.After != "" || q.View != a.ledger.Directory.View || !a.Current() || a.now() < a.standing.repeated[site] {
+		return
+	}
+	if all := a.ledger.Revoked.All(); len(all) > 0 {
+		a.standing.repeated[site] = a.now().Add(announceRepeat)
+		for some := range slices.Chunk(all, maxRevocations) {
+			a.Propose(ledger.Revoke{Revocations: some, Tell: []cluster.Site{site}}, nil)
+		}
+	}
+}
+
 func (a *Agent) revoked(from cluster.Node, msg Revoked) {
 	if len(msg.Revocations) > maxRevocations || !a.Current() {
 		return

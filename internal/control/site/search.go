@@ -54,12 +54,16 @@ type (
 		// View is that of the site's directory, and Unsettled means that the desktop may yet arrive from a lost site (R6).
 		View      uint64 `cbor:",omitempty"`
 		Unsettled bool   `cbor:",omitempty"`
+
+		// Grants means that the site has the last word on the name.
+		Grants bool `cbor:",omitempty"`
 	}
 )
 
 func (a *Agent) locate(q Locate) Located {
 	rec := a.ledger.Desktop(q.Name)
 	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: a.ledger.Exists(rec), View: a.ledger.Directory.View, Unsettled: a.ledger.ComingFromLost(rec)}
+	l.Grants = a.ledger.Grants(q.Name)
 	if rec.Presence != ledger.Resident {
 		l.Registrar = a.ledger.Directory.Founded && slices.Contains(a.ledger.Registrars(q.Name), a.site())
 		l.Final = !l.Exists && a.ledger.Grants(q.Name)

@@ -60,6 +60,8 @@ type standing struct {
 	told    clock.Time
 	lost    bool
 	reports map[cluster.Site]*report
+
+	repeated map[cluster.Site]clock.Time // until when each site is not owed all revocations once more
 }
 
 func newStanding(a *Agent) (*standing, error) {
@@ -71,7 +73,7 @@ func newStanding(a *Agent) (*standing, error) {
 			return nil, err
 		}
 	}
-	s := &standing{Agent: a, reports: map[cluster.Site]*report{}}
+	s := &standing{Agent: a, reports: map[cluster.Site]*report{}, repeated: map[cluster.Site]clock.Time{}}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
 	return s, nil
 }
@@ -142,7 +144,7 @@ func (s *standing) tell() {
 	s.told = s.now()
 	for _, site := range s.ledger.Lost() {
 		for _, node := range s.cfg.Roster.Nodes(site) {
-			s.Send(node, Lost{})
+			s.Send(node, Lost{s.ledger.LossProofs[site]})
 		}
 	}
 }

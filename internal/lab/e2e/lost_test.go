@@ -19,6 +19,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
@@ -202,4 +203,20 @@ func (d *desktop) standbyRoot(site cluster.Site) []byte {
 	answer, err := d.Client(d.Nodes(site)[0]).ListStandbys(d.soon(), &apiv1.ListStandbysRequest{Name: d.name, ThisSite: true})
 	require.NoError(d.t, err)
 	return answer.GetContent().GetDiskRoot()
+}
+
+func TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent(t *testing.T) {
+	w := onLoopback(t)
+	move(w.idle("first"), south)
+	w.idle("second")
+	w.must("desktop", "assign", "first", "--user", "ann")
+	user, _ := w.issue("ann", desk)
+	back := w.hit(w.KillDaemon, w.Nodes(south)...)
+	w.on("north/1").must("desktop", "assign", "second", "--user", "ann")
+	back()
+	w.whole()
+	opened := user.run("desktop", "show", "second")
+	openbug.Shows(t, "assign-misses-token", func(t openbug.T) {
+		require.Zero(t, opened.code, "the command succeeded, and the user's token does not open the desktop")
+	})
 }

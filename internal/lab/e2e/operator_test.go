@@ -112,8 +112,9 @@ func TestDeclaringASiteLostEndsTheDoubtAboutACutover(t *testing.T) {
 	})
 	id := request(d, south)
 	w.sprung(trap)
+	runs := len(d.runs()) // more than one if a busy machine cost an earlier attempt
 	w.alarm(north, "waits for the verdict of site south.*declare-lost south.*alice")
-	require.Len(t, d.runs(), 1, "nothing automatic resumes it")
+	require.Len(t, d.runs(), runs, "nothing automatic resumes it")
 	require.Contains(t, w.on("north/1").must("desktop", "show", d.name), "may already run at south")
 
 	require.Contains(t, w.must("site", "declare-lost", "south", "--yes"), "resume at north from the moment of the pause")

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -49,6 +50,12 @@ func (o Operator) TokenID() TokenID {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %s", o.Name, o.Role, o.Secret))
 	clear(sum[:operatorZeros])
 	return TokenID(appendExpiry(sum[:digestSize], o.Expires))
+}
+
+// Key is what the operator signs with. It is the token's alone, and so only a node that has seen that can know it.
+func (o Operator) Key() ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("driftdesk: an operator's key: " + o.Secret))
+	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // A CredentialID names an operator's token in public. It is a hash of its TokenID.

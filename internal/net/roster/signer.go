@@ -3,6 +3,7 @@ package roster
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -77,7 +78,11 @@ func found(site cluster.Site, nodes []cluster.Node, now Stamp) []fact {
 }
 
 func describe(o pki.Operator, now Stamp) Credential {
-	return Credential{now, o.TokenID().Credential(), o.Name, o.Role, o.Expires}
+	c := Credential{Stamp: now, ID: o.TokenID().Credential(), Operator: o.Name, Role: o.Role, Expires: o.Expires}
+	if o.Role == pki.Admin && o.Secret != "" {
+		c.Key = o.Key().Public().(ed25519.PublicKey)
+	}
+	return c
 }
 
 // A Signer is a node's book and the cluster's key, for one request. Each of its changes

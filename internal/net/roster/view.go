@@ -3,6 +3,7 @@ package roster
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/subtle"
 	"fmt"
 	"maps"
@@ -27,6 +28,7 @@ type Credential struct {
 	Operator string
 	Role     pki.Role
 	Expires  time.Time
+	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it
 }
 
 // A View is what a set of entries means. It is not changed once made.
@@ -135,6 +137,13 @@ func (v *View) membership() cluster.Membership {
 			m.Removed = append(m.Removed, member.Contact)
 		} else {
 			m.Contacts = append(m.Contacts, member.Contact)
+		}
+	}
+	for _, c := range v.Credentials {
+		if len(c.Key) == ed25519.PublicKeySize {
+			m.Admins.Keys = append(m.Admins.Keys, c.Key)
+		} else if c.Role == pki.Admin && !v.Revoked[c.ID] && c.Expires.After(m.Admins.KeylessUntil) {
+			m.Admins.KeylessUntil = c.Expires
 		}
 	}
 	return m

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Setbacks are what a checkpoint from before them must not undo, or be undone by (R7). They go with a desktop, and with each sighting of it.
+type Setbacks struct {
+	// Trashed is the epoch of its latest deletion, even if it has been restored since.
+	Trashed cluster.Epoch `cbor:",omitempty"`
+
+	// Rewound rises whenever it goes on from a disk that may lack acknowledged writes.
+	Rewound cluster.Epoch `cbor:",omitempty"`
+}
+
+func (s *Setbacks) merge(other Setbacks) {
+	s.Trashed, s.Rewound = max(s.Trashed, other.Trashed), max(s.Rewound, other.Rewound)
+}
+
+// noteTrashed lets the news of a deletion outlive this site.
+func (t *txn) noteTrashed(d *Desktop) {
+	if t.Guarded() {
+		d.Trashed = d.Epoch
+		t.announce(d)
+	}
+}
+
+// rewind has the desktop's standbys keep their checkpoints, which may be later than its disk.
+func (t *txn) rewind(d *Desktop) {
+	if !t.Guarded() {
+		return
+	}
+	d.Rewound = max(d.Rewound+1, d.Highest)
+	for _, site := range d.Standbys {
+		if !t.LostSites[site] {
+			d.tell(site)
+		}
+	}
+}
+
+// Rewind marks the residents that nodes which are being locked out could have written by themselves. It goes with Restart.
+func (s *State) Rewind(r Restart, now time.Time) {
+	t := &txn{State: s, now: now}
+	t.editAll(func(d *Desktop) bool { return r.LockOut && d.WritableBy(r.Silent) }, t.rewind)
+}
+
+// WritableBy reports whether the nodes hold enough of a resident's replicas to have acknowledged a write by themselves (D1).
+func (d *Desktop) WritableBy(nodes []cluster.Node) bool {
+	return d.Presence == Resident && len(slices.DeleteFunc(NodesOf(d.Replicas), func(n cluster.Node) bool { return !slices.Contains(nodes, n) })) >= 2
+}
+
+// A Handover says that a desktop was taken from its user, and given to User or to nobody.
+type Handover struct {
+	Name, ID string
+	Epoch    cluster.Epoch
+	User     string `cbor:",omitempty"`
+}
+
+// handOver tells the desktop's standbys' sites, whose checkpoints name the last user, that it has another.
+func (t *txn) handOver(d *Desktop, user string) {
+	if t.Guarded() && d.User != "" {
+		t.owe(Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, d.Epoch, user}}, d.Standbys)
+	}
+}
+
+func (t *txn) noteHandover(r Revocation) {
+	_ = t.edit(r.Handover.Name, func(d *Desktop) error {
+		last := d.HandedOver
+		if d.Spec.ID != r.Handover.ID || d.Presence != Away || r.Handover.Epoch < last.Handover.Epoch || r.Handover.Epoch == last.Handover.Epoch && r.Before.Before(last.Before) {
+			return ErrStale
+		}
+		d.HandedOver = r
+		return nil
+	})
+}
+
+// access returns who may use a desktop that is recovered from the checkpoint.
+func (d *Desktop) access(c Checkpoint) Access {
+	if h := d.HandedOver.Handover; h.Epoch >= c.Epoch && h.ID == d.Spec.ID && h.User != c.Access.User {
+		return Access{User: h.User, Pin: c.Access.Pin}
+	}
+	return c.Access
+}
+
+// grantRecovery takes the registrar's answer. A desktop whose checkpoint is from before its deletion comes back deleted.
+func (t *txn) grantRecovery(c Grant) error {
+	was := t.Desktop(c.Name)
+	err := t.edit(c.Name, func(d *Desktop) error { return t.recover(d, c.Epoch) })
+	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && was.Recovery.Checkpoint.Epoch < was.Trashed {
+		return Trash{Name: c.Name, For: max(was.Recovery.KeepFor, leastKeep)}.apply(t)
+	}
+	return err
+}
+
+// leastKeep leaves time to restore it, since it may have been restored at the lost site.
+const leastKeep = 24 * time.Hour

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+var lostBob = Sighting{Name: "bob", ID: "bob0", Site: "c", Epoch: 3}
+
+// withOrphan returns a site that has a standby of bob, who was lost with site c.
+func withOrphan(t *testing.T) fixture {
+	f := newFixture(t, 3).upgraded()
+	f.do(Keep{Sighting: lostBob, Spec: specOf("bob"), On: "a/1"})
+	f.do(LoseSite{Site: "c"})
+	return f
+}
+
+// claimBob begins a recovery from a checkpoint in which lee has bob, and a token.
+func (f fixture) claimBob(latest Sighting) {
+	d := f.Desktop("bob")
+	c := Checkpoint{Epoch: lostBob.Epoch, Access: Access{User: "lee", Tokens: []Token{{ID: pki.TokenID{1}}}}}
+	f.do(Recover{Sighting: latest, Recovery: Recovery{Checkpoint: c}, Term: d.Term, Replicas: d.Replicas})
+}
+
+func (f fixture) grantBob() *Desktop {
+	f.do(Grant{Name: "bob", ID: "bob0", Epoch: 2 * epochLead})
+	return f.Desktop("bob")
+}
+
+func TestADesktopThatWasDeletedAfterItsCheckpointComesBackDeleted(t *testing.T) {
+	owner := newFixture(t, 3).upgraded()
+	owner.create("bob")
+	owner.do(Told{Name: "bob", Site: "b", Epoch: 1})
+	owner.do(Trash{Name: "bob"})
+	require.Equal(t, []cluster.Site{"b"}, owner.Desktop("bob").Tell, "the registrars outlive this site")
+	require.Equal(t, owner.Desktop("bob").Epoch, owner.Desktop("bob").Sighting().Trashed)
+
+	for trashed, deleted := range map[cluster.Epoch]bool{2: false, 4: true} {
+		f, latest := withOrphan(t), lostBob
+		latest.Trashed = trashed
+		f.claimBob(latest)
+		d := f.grantBob()
+		require.Equal(t, Resident, d.Presence)
+		require.Equal(t, []bool{deleted, deleted, deleted}, []bool{d.Deletion != nil, d.Stopped, len(d.Tokens) == 0})
+	}
+}
+
+func TestARecoveryDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
+	owner := newFixture(t, 3).upgraded()
+	d := owner.create("bob")
+	d.Epoch, d.User, d.Standbys = lostBob.Epoch, "lee", []cluster.Site{"b"}
+	owner.do(SetUser{Name: "bob", User: "max"})
+
+	f := withOrphan(t)
+	f.do(Revoke{Revocations: owner.Revoked.Owed["b"]})
+	f.claimBob(lostBob)
+	require.Equal(t, Access{User: "max"}, f.grantBob().Access)
+}
+
+// Another site was granted the name, and has deleted and restored the desktop. That news comes before the registrar's refusal.
+func TestARefusedRecoveryEndsAlthoughItsStandbyHasBeenPurged(t *testing.T) {
+	f := withOrphan(t)
+	f.claimBob(lostBob)
+	f.do(Purge{Sighting{Name: "bob", ID: "bob0", Site: "b", Epoch: epochLead + 4}})
+	f.do(Grant{Name: "bob", ID: "bob0"})
+	f.do(Keep{Sighting: Sighting{Name: "bob", ID: "bob0", Site: "b", Epoch: epochLead + 5}, Spec: specOf("bob")})
+}
+
+func TestALatePurgeSparesAnOrphanFromAfterTheRestore(t *testing.T) {
+	f := withOrphan(t)
+	f.do(Purge{Sighting{Name: "bob", ID: "bob0", Site: "b", Epoch: lostBob.Epoch - 2}})
+	require.True(t, f.Orphaned(f.Desktop("bob")))
+}
+
+func TestADesktopIsMarkedOnlyIfItMayHaveGoneBack(t *testing.T) {
+	for _, silent := range [][]cluster.Node{{"a/3"}, {"a/2", "a/3"}} {
+		f := newFixture(t, 3).upgraded()
+		f.create("ann")
+		f.Rewind(Restart{Silent: silent, LockOut: len(silent) > 1}, time.Time{})
+		require.Equal(t, len(silent) > 1, f.Desktop("ann").Sighting().Rewound != 0)
+	}
+}
+
+func TestRevokingAUsersTokensAtASiteWhoseClockIsBehind(t *testing.T) {
+	issued := time.Unix(1_800_000_000, 0)
+	f := newFixture(t, 3).upgraded()
+	f.do(Revoke{Revocations: []Revocation{{User: "lee", Before: issued.Add(time.Second - time.Minute)}}}) // a second later, by a clock that is a minute behind
+	openbug.Shows(t, "user-revocation-by-clock", func(t openbug.T) {
+		require.True(t, f.Revoked.ends("lee", Token{Issued: issued}))
+	})
+}
+
+// A site that has missed the loss grants the name to a new desktop.
+func TestAnOrphanWhoseNameIsTakenIsKept(t *testing.T) {
+	f := withOrphan(t)
+	holders := f.Desktop("bob").Copies()
+	f.do(Learn{Sighting{Name: "bob", ID: "another", Site: "b", Epoch: lostBob.Epoch + 1}})
+	require.Len(t, holders, 3)
+	for _, node := range holders {
+		require.Equal(t, Namesake, f.Doubts(node, "bob", "bob0"))
+	}
+}

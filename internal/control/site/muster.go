@@ -1,0 +1,70 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	musterEvery = time.Second
+	maxMustered = 128 // at a time
+)
+
+// A muster asks the registrars, after a site has been lost, what became of each desktop of which this one has a standby (R2).
+// The lost site will never tell of a move or an erasure, and the operator's command reaches only the sites that answer it.
+// Every node keeps the list, and the leader asks.
+type muster struct {
+	*Agent
+	alarm   *loop.Alarm
+	search  uint64
+	lost    int // sites, when it began
+	pending map[string]bool
+	turn    int
+}
+
+func (m *muster) follow() {
+	if m.lost == len(m.ledger.LostSites) {
+		return
+	}
+	m.lost, m.search, m.pending = len(m.ledger.LostSites), m.cfg.Rand.Uint64()|1, map[string]bool{}
+	for name, d := range m.ledger.Desktops {
+		if d.Presence == ledger.Away && len(d.Replicas) > 0 {
+			m.pending[name] = true
+		}
+	}
+	m.alarm.In(musterEvery)
+}
+
+func (m *muster) ask() {
+	if len(m.pending) == 0 || m.joined == 0 {
+		return
+	}
+	m.alarm.In(musterEvery)
+	if _, leading := m.member.Leading(); !leading {
+		return
+	}
+	names := slices.Sorted(maps.Keys(m.pending))
+	for range min(len(names), maxMustered) {
+		m.turn++
+		name := names[m.turn%len(names)]
+		m.sendSite(m.ledger.Registrar(name), m.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.cfg.Self.Node, Name: name})
+	}
+}
+
+func (m *muster) answered(by cluster.Site, l Located) {
+	// A site in protocol version 2 sends no view, and does not say whether its name sync has ended.
+	if synced := l.Grants && l.View == m.ledger.Directory.View || l.View == 0; !m.pending[l.Name] || by != m.ledger.Registrar(l.Name) || !synced {
+		return
+	}
+	rec := m.ledger.Desktop(l.Name)
+	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.site() || l.Epoch <= rec.Epoch {
+		delete(m.pending, l.Name)
+	} else {
+		proposeOnce(m.Agent, ledger.Learn{Sighting: l.Sighting}, nil)
+	}
+}

@@ -1,0 +1,62 @@
+package site
+
+import (
+	"cmp"
+	"path"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// rewound returns the desktop's mark of having gone back, if that is later than the checkpoint's, and otherwise zero (R7).
+func (d *desktop) rewound() cluster.Epoch {
+	k, mark := &d.checkpoints, d.record.Rewound
+	if k.wanted != nil {
+		mark = max(mark, k.wanted.Rewound)
+	}
+	if k.kept == nil || mark <= k.kept.Checkpoint.Rewound {
+		return 0
+	}
+	return mark
+}
+
+// shelveCheckpoint sets links to the checkpoint's files aside, and then lets it be replaced like any other.
+func (d *desktop) shelveCheckpoint() {
+	k, fs, rec, from := &d.checkpoints, d.cfg.FS, d.record, d.keptDir()
+	own := d.Dir(d.name, d.replicaID)
+	staged := path.Join(own, "shelving", path.Base(own))
+	m := *k.kept
+	m.Checkpoint.Rewound = d.rewound()
+	var moved *asideCopy
+	d.withCheckpoints(func(string) error {
+		to := path.Join(staged, "checkpoints", path.Base(from))
+		files, err := fs.List(from)
+		err = cmp.Or(err, fs.RemoveAll(staged), fs.MkdirAll(to))
+		for _, file := range files {
+			err = cmp.Or(err, fs.Link(path.Join(from, file), path.Join(to, file)))
+		}
+		if err = cmp.Or(err, fs.SyncDir(to)); err != nil {
+			return err
+		}
+		label := *rec
+		label.Spec.DiskBytes, label.User = max(m.DiskBytes, rec.Spec.DiskBytes), m.Checkpoint.Access.User
+		if moved, err = d.asides.move(staged, ledger.Later, &label); err != nil {
+			return err
+		}
+		return m.write(fs, from)
+	}, func(err error) {
+		if moved != nil {
+			d.asides.add(*moved)
+		}
+		if err == nil {
+			k.kept = &m
+			return
+		}
+		d.log.Error("cannot set aside a checkpoint that may be later than its desktop's disk, and will keep trying", "error", err)
+		k.busy = true
+		d.cfg.Loop.After(retryRemoval, func() {
+			k.busy = false
+			d.reconcile()
+		})
+	})
+}
