@@ -86,6 +86,7 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	}
 	stack, err := s.Depot.Open(layers)
 	if err != nil || fetch {
+		s.Depot.Readmit(layers...)
 		if stack, err = s.Depot.Image(ctx, layers); err != nil {
 			return nil, passing(fmt.Errorf("image %s at %s: %w", q.GetName(), s.self, err))
 		}

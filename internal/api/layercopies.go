@@ -67,23 +67,28 @@ func imagesWith(images map[string]ledger.Image, layers []string) []string {
 	})
 }
 
-// imageAlarm names the site's images that no desktop could boot from. Only a node that lacks one itself asks the porter.
-func (s *server) imageAlarm(ctx context.Context) []string {
-	var porter cluster.Node
+// stockAlarms names the site's images that no desktop could boot from, and says if it could not fail a node over.
+// Only a node that lacks an image itself asks the porters.
+func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
+	var porters []cluster.Node
 	var images map[string]ledger.Image
-	if err := s.read(func(state *ledger.State) {
-		if layers, node := state.Rollout(); !s.Maintainer.Holds(layers) {
-			porter, images = node, maps.Clone(state.Images)
+	s.Site.Read(func(state *ledger.State) {
+		if layers, nodes := state.Rollout(); !s.Maintainer.Holds(layers) {
+			porters, images = nodes, maps.Clone(state.Images)
 		}
-	}); err != nil || porter == "" {
-		return nil
+		if err := state.ErrIfNoFailover(""); err != nil {
+			alarms = append(alarms, err.Error())
+		}
+	})
+	var layers []string
+	for _, r := range gather(ctx, porters, neighboursWithin, s.layersOf) {
+		layers = append(layers, r.value.GetUnobtainable()...)
 	}
-	answer := gather(ctx, []cluster.Node{porter}, neighboursWithin, s.layersOf)[0].value
-	if names := imagesWith(images, answer.GetUnobtainable()); len(names) > 0 {
-		return []string{"images have no whole copy at this site, and no node that answers has supplied one " +
-			"(import the same disk again, or run 'driftdesk image rm'): " + enumerate(names)}
+	if names := imagesWith(images, layers); len(names) > 0 {
+		alarms = append(alarms, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+
+			"(import the same disk again, free some space, or run 'driftdesk image rm'): "+enumerate(names))
 	}
-	return nil
+	return alarms
 }
 
 // lastCopies says what would be lost if this site, which has no desktops left, were removed.

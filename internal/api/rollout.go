@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -44,7 +43,7 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 		}
 		images = append(images, &apiv1.Image{Name: q.GetName(), Site: string(site), Layers: found[0].GetLayers(), SizeBytes: found[0].GetSizeBytes(), Pushed: true})
 	}
-	done, missed, late := s.recordImages(ctx, q, images, false)
+	done, missed, late := s.recordImages(ctx, images, &apiv1.RecordImageRequest{Seen: q.GetSeen()})
 	answer.Images, answer.UnreachableSites = done, append(answer.UnreachableSites, missed...)
 	return answer, late
 }
@@ -66,7 +65,7 @@ func (s *server) RemoveImage(ctx context.Context, q *apiv1.RemoveImageRequest) (
 			found = append(found, &apiv1.Image{Name: q.GetName(), Site: string(site)})
 		}
 	}
-	done, missed, late := s.recordImages(ctx, q, found, true)
+	done, missed, late := s.recordImages(ctx, found, &apiv1.RecordImageRequest{Remove: true, Erase: q.GetErase(), Seen: q.GetSeen()})
 	done = slices.DeleteFunc(done, func(image *apiv1.Image) bool { return len(image.GetLayers()) == 0 })
 	return &apiv1.RemoveImageResponse{Images: done, UnreachableSites: append(silent, missed...)}, late
 }
@@ -133,14 +132,14 @@ func (s *server) FindImage(ctx context.Context, q *apiv1.FindImageRequest) (*api
 }
 
 // recordImages pushes each image to its site, or removes it from there.
-func (s *server) recordImages(ctx context.Context, q client.Order, images []*apiv1.Image, remove bool) (done []*apiv1.Image, missed []string, late error) {
+func (s *server) recordImages(ctx context.Context, images []*apiv1.Image, how *apiv1.RecordImageRequest) (done []*apiv1.Image, missed []string, late error) {
 	var sites []cluster.Site
 	for _, image := range images {
 		sites = append(sites, cluster.Site(image.GetSite()))
 	}
 	record := func(ctx context.Context, site cluster.Site) ([]*apiv1.Image, error) {
 		image := images[slices.Index(sites, site)]
-		if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: remove, Seen: q.GetSeen()}); err != nil {
+		if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: image, Remove: how.GetRemove(), Erase: how.GetErase(), Seen: how.GetSeen()}); err != nil {
 			return nil, err
 		}
 		return []*apiv1.Image{image}, nil
@@ -157,7 +156,7 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	case site != s.self.Site():
 		return atSite(ctx, s, site, hedgeAfter, peer.RecordImage, q)
 	case q.GetRemove():
-		return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.ForgetImage{Name: name}, name)
+		return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.ForgetImage{Name: name, Erase: q.GetErase()}, name)
 	case size == 0 || size > maxDisk || size%page.Size != 0:
 		return nil, invalid("an image is whole blocks of %d bytes, up to %d bytes, not %d", page.Size, maxDisk, size)
 	}

@@ -32,7 +32,7 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 	if site == s.self.Site() {
 		status := &apiv1.Site{Name: string(site)}
 		if s.survey(ctx, status); status.GetLeader() != "" {
-			status.Alarms = append(status.Alarms, s.imageAlarm(ctx)...)
+			status.Alarms = append(status.Alarms, s.stockAlarms(ctx)...)
 			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
 			status.Out, status.In = seen.GetOut(), seen.GetIn()
 		}

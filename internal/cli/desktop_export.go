@@ -143,7 +143,8 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 		answer, err := api.CreateDesktop(ctx, q)
 
 		// With a name, the user's data would be kept after the desktop's deletion, and others could boot from it.
-		if _, failure := api.RemoveImage(context.WithoutCancel(ctx), &apiv1.RemoveImageRequest{Name: q.GetImage(), Site: q.GetSite()}); failure != nil {
+		remove := &apiv1.RemoveImageRequest{Name: q.GetImage(), Site: q.GetSite(), Erase: client.Refused(err)} // after any other failure, the desktop may yet be made
+		if _, failure := api.RemoveImage(context.WithoutCancel(ctx), remove); failure != nil {
 			err = errors.Join(err, fmt.Errorf("image %s is left over, and needs 'image rm': %w", q.GetImage(), failure))
 		}
 		if err != nil {

@@ -248,6 +248,7 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	library.Limit(n.hasLayerRoom)
 	self := cluster.Member{Node: n.cfg.Name, Incarnation: n.witness.incarnation}
 	n.mail = &mail{self: self, log: n.log, hook: n.hook}
 	var seed [32]byte

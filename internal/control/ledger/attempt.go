@@ -184,6 +184,7 @@ func (t *txn) depart(d *Desktop, a *Attempt) {
 	}
 	d.Presence, d.Site, d.Epoch, d.History = Away, a.To.Site(), a.Epoch, History{}
 	d.Term = store.Term{Epoch: d.Highest, Index: t.Index}
+	t.feed(d, a.Epoch)
 	d.Worth, d.Valued, d.Shunned = Likely, t.now, nil
 }
 

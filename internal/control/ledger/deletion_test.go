@@ -174,3 +174,16 @@ func TestASourceInDoubtDoesNotSayWhetherItsDesktopIsDeleted(t *testing.T) {
 	require.ErrorIs(t, f.try(Erase{Name: "ann"}), ErrBusy)
 	require.ErrorIs(t, f.try(Undelete{Name: "ann"}), ErrBusy)
 }
+
+func TestALatePurgeSparesAStandbyFromAfterTheRestore(t *testing.T) {
+	f := newFixture(t, 3)
+	f.Version = GuardedSince
+	at := func(epoch cluster.Epoch) Sighting { return Sighting{Name: "ann", ID: "ann0", Site: "b", Epoch: epoch} }
+	f.do(Keep{Sighting: at(3), Spec: specOf("ann")})
+	f.do(Purge{at(2)})
+	require.True(t, f.Heeded(at(2)))
+	require.Len(t, f.Desktop("ann").Replicas, 3)
+	f.do(Learn{at(5)})
+	f.do(Purge{at(4)})
+	require.Empty(t, f.Desktop("ann").Replicas, "news of a later epoch does not show a restore")
+}

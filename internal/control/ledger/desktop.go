@@ -80,6 +80,9 @@ type Desktop struct {
 	// Purged is the epoch of the desktop's latest deletion that this site has acted on. No copy from before it is kept as a standby.
 	Purged cluster.Epoch `cbor:",omitempty"`
 
+	// Fed is the latest epoch in which a standby was begun or left here. An earlier deletion has been undone, and spares it.
+	Fed cluster.Epoch `cbor:",omitempty"`
+
 	// Shunned are nodes that are up but do not answer Host, so that others take their places.
 	// In a failover it is the last host, if that reached no other node. The slice is replaced, never changed.
 	Shunned []cluster.Node `cbor:",omitempty"`

@@ -78,6 +78,11 @@ func (c StartDrain) apply(t *txn) error {
 	if left := t.staying(c.Node); c.Removing && left < cluster.MinNodes {
 		return fmt.Errorf("site %s %w, and would be left with %d: add a node first", t.Site, ErrTooFew, left)
 	}
+	if c.Removing && !t.Removing(c.Node) && t.Nodes[c.Node].Health == Up && t.Version >= GuardedSince { // the room that its drain takes would never come back
+		if err := t.ErrIfNoFailover(c.Node); err != nil {
+			return fmt.Errorf("without %s, %w", c.Node, err)
+		}
+	}
 	drain, known := t.Drains[c.Node]
 	if !known || drain.Unasked {
 		drain = Drain{By: c.By, Since: t.now, Desktops: len(t.matching(func(d *Desktop) bool { return d.runsOn(c.Node) }))}

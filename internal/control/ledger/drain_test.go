@@ -158,3 +158,17 @@ func TestAPauseThatIsPassedOnLateDoesNotUndoALaterOrder(t *testing.T) {
 	f.do(PauseDelivered{"b", at})
 	require.Empty(t, f.OwedPauses)
 }
+
+func TestARemovalLeavesTheMemoryForAFailover(t *testing.T) {
+	f := newSizedFixture(t, 4, 3)
+	f.Version = GuardedSince
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+		f.create(name)
+	}
+	require.NoError(t, f.ErrIfNoFailover(""))
+	require.ErrorIs(t, f.try(StartDrain{Node: "a/4", Removing: true}), ErrFull)
+	f.do(SetPower{Name: "e"})
+	f.do(StartDrain{Node: "a/4", Removing: true})
+	f.do(LoseNode{Node: "a/3"})
+	require.ErrorIs(t, f.ErrIfNoFailover(""), ErrFull)
+}

@@ -171,7 +171,7 @@ func (s *State) Heeded(deletion Sighting) bool {
 	return d.Purged >= deletion.Epoch
 }
 
-// Purge gives up the standby of a desktop that another site has deleted. A copy that was sent after a restore is simply sent again.
+// Purge gives up the standby of a desktop that another site has deleted, unless that has been sent to since a restore.
 type Purge struct{ Sighting }
 
 func (c Purge) apply(t *txn) error {
@@ -182,7 +182,7 @@ func (c Purge) apply(t *txn) error {
 		if d.Presence == Resident || d.Attempt != nil {
 			return ErrBusy
 		}
-		if t.Guarded() && t.Orphaned(d) && d.Spec.ID == c.ID && d.Epoch > c.Epoch { // it was restored, and nobody could send this copy again
+		if d.Spec.ID == c.ID && (d.Fed > c.Epoch || t.Guarded() && t.Orphaned(d) && d.Epoch > c.Epoch) { // it was restored, and this may be its last copy
 			d.Purged = c.Epoch
 			return nil
 		}
@@ -228,4 +228,11 @@ func (c Erased) apply(t *txn) error {
 // Precedes reports whether a deletion can only have followed the attempt. One by a ledger that has been forced since may be a stale twin's.
 func (a *Attempt) Precedes(deletion Sighting) bool {
 	return deletion.Epoch > a.Epoch && deletion.Epoch-a.Epoch < epochLead/2
+}
+
+// feed notes that a standby is being given its desktop's disk of the epoch.
+func (t *txn) feed(d *Desktop, epoch cluster.Epoch) {
+	if t.Version >= GuardedSince {
+		d.Fed = max(d.Fed, epoch)
+	}
 }

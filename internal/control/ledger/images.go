@@ -20,11 +20,22 @@ func (c NameImage) apply(t *txn) error {
 }
 
 // ForgetImage takes a name away, and ends the image's rollout at this site. Desktops that exist keep their layers.
-type ForgetImage struct{ Name string }
+type ForgetImage struct {
+	Name string
+
+	// Erase has the nodes erase its top layer, unless something else uses that. It is a user's disk, whose desktop was refused.
+	Erase bool `cbor:",omitempty"`
+}
 
 func (c ForgetImage) apply(t *txn) error {
 	if image, ok := t.Images[c.Name]; ok && t.Version >= GuardedSince {
 		t.Withdrawals = append(slices.Clone(t.Withdrawals[max(len(t.Withdrawals)-keptWithdrawals+1, 0):]), Withdrawal{c.Name, image, t.Index})
+		if c.Erase && len(image.Layers) > 0 {
+			t.amend(c.Name, "0", func(e *Erasure) {
+				e.Deleted, e.Index, e.Layer = true, t.Index, image.Layers[len(image.Layers)-1]
+				e.Nodes = slices.DeleteFunc(slices.Collect(maps.Keys(t.Nodes)), t.LockedOut)
+			})
+		}
 	}
 	delete(t.Images, c.Name)
 	return nil
@@ -71,17 +82,13 @@ func (s *State) Needed() map[page.Hash]bool {
 	return needed
 }
 
-// Rollout returns the layers of the site's images, which every node is to hold, and the one node that may bring them over the uplink.
-func (s *State) Rollout() (layers []page.Hash, porter cluster.Node) {
+// Rollout returns the layers of the site's images, which every node is to hold, and the nodes that may bring them over the uplink.
+// A layer's porter is the first of those that has room for it.
+func (s *State) Rollout() (layers []page.Hash, porters []cluster.Node) {
 	for _, name := range slices.Sorted(maps.Keys(s.Images)) {
 		layers = append(layers, s.Images[name].Layers...)
 	}
-	for node, n := range s.Nodes {
-		if n.Health == Up && (porter == "" || node < porter) {
-			porter = node
-		}
-	}
-	return layers, porter
+	return layers, s.upNodes(func(cluster.Node) int64 { return 0 })
 }
 
 // LayersUnder returns the layers under the disks that a node holds or is being given, a standby's too.

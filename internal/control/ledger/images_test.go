@@ -35,12 +35,12 @@ func TestARolloutHasOnePorterThatIsUp(t *testing.T) {
 	f := newFixture(t, 3)
 	f.do(NameImage{Name: "local", Image: Image{Layers: []page.Hash{{1}}}})
 	f.do(NameImage{Name: "office", Image: Image{Layers: []page.Hash{{2}}, Pushed: true}})
-	layers, porter := f.Rollout()
+	layers, porters := f.Rollout()
 	require.Equal(t, []page.Hash{{1}, {2}}, layers)
-	require.EqualValues(t, "a/1", porter)
+	require.EqualValues(t, "a/1", porters[0])
 	require.False(t, f.Uses(page.Hash{2}), "a forecast must not count on a layer that may be on its way")
 
 	f.judge("a/1", Gone)
-	_, porter = f.Rollout()
-	require.EqualValues(t, "a/2", porter)
+	_, porters = f.Rollout()
+	require.EqualValues(t, "a/2", porters[0])
 }

@@ -175,3 +175,19 @@ func (s *State) errNoDisk(node cluster.Node) error {
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+
+// ErrIfNoFailover says if the nodes that stay, less one more unless it is empty, lack the memory to lose any one of them.
+// It compares sums, so it may miss a site whose room is only in pieces.
+func (s *State) ErrIfNoFailover(leaving cluster.Node) error {
+	var used, all, largest int64
+	for node, n := range s.Nodes {
+		if used += s.loads[node].Memory; node != leaving && n.Health != Lost && !s.Removing(node) {
+			all, largest = all+n.Memory, max(largest, n.Memory)
+		}
+	}
+	if used <= all-largest {
+		return nil
+	}
+	return fmt.Errorf("site %s %w: its desktops have %s of memory, and if one of the nodes that stay failed, the others would have %s: add a node, or stop or move desktops",
+		s.Site, ErrFull, size(used), size(all-largest))
+}

@@ -22,7 +22,7 @@ func pauseAt(second int64, on bool) SetPause {
 
 func TestALateOrderForASettingIsRefusedWhateverTheClocksSay(t *testing.T) {
 	drain, undrain := StartDrain{Node: "a/2"}, EndDrain{Node: "a/2"}
-	name, forget := NameImage{"base", Image{Size: 1}}, ForgetImage{"base"}
+	name, forget := NameImage{"base", Image{Size: 1}}, ForgetImage{Name: "base"}
 	for _, c := range []struct {
 		late, meanwhile Command
 		refused         bool
@@ -39,7 +39,7 @@ func TestALateOrderForASettingIsRefusedWhateverTheClocksSay(t *testing.T) {
 
 		{drain, EndDrain{Node: "a/3"}, false},
 		{drain, pauseAt(1, true), false},
-		{name, ForgetImage{"other"}, false},
+		{name, ForgetImage{Name: "other"}, false},
 	} {
 		f := newFixture(t, 3).upgraded()
 		late := f.lookAtSite(c.late, 9)
@@ -100,7 +100,7 @@ func TestAnOrderThatIsPassedOnAndOneThatIsHeldUpAreRankedByTheirTimes(t *testing
 
 func TestMarksAreBoundedAndADroppedOneStillRefuses(t *testing.T) {
 	f := newFixture(t, 3).upgraded()
-	late := f.lookAtSite(ForgetImage{"0"}, 1)
+	late := f.lookAtSite(ForgetImage{Name: "0"}, 1)
 	for i := range 2 * keptMarks {
 		require.NoError(t, f.give(f.lookAtSite(NameImage{Name: fmt.Sprint(i)}, 2)))
 	}

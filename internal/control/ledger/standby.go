@@ -94,6 +94,7 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 	if err := t.respecify(d, c.Spec, c.Sighting); err != nil {
 		return "", err
 	}
+	t.feed(d, c.Epoch)
 	d.Worth, d.Valued = c.Worth, t.now
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
 }

@@ -47,6 +47,7 @@ type (
 		Exists   bool
 		Node     cluster.Node    `cbor:",omitempty"`
 		Standing ledger.Standing `cbor:",omitempty"`
+		Hostless bool            `cbor:",omitempty"` // no node that is up has begun its epoch, so its disk may be lost
 
 		// Registrar means that the site is told of the desktop's moves, and Final that it would know of any desktop of the name.
 		Registrar, Final bool `cbor:",omitempty"`
@@ -69,7 +70,7 @@ func (a *Agent) locate(q Locate) Located {
 		l.Final = !l.Exists && a.ledger.Grants(q.Name)
 		return l
 	}
-	l.Standing = rec.Standing(q.Token)
+	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started
 	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
 		l.Node = a.cfg.Self.Node
 	}

@@ -91,7 +91,16 @@ func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 			return err
 		}
 	}
+	c.depot.mu.Lock()
+	c.depot.erased[layer] = func() bool { return c.inUse(layer) }
+	c.depot.mu.Unlock()
 	return c.depot.Erase(layer, since)
+}
+
+// inUse reports whether the site is known to need the layer.
+func (c *Maintainer) inUse(layer page.Hash) (needed bool) {
+	c.Read(func(state *ledger.State) { needed = state.Needed()[layer] })
+	return needed
 }
 
 func (c *Maintainer) otherSites(lost map[cluster.Site]bool) []cluster.Site {

@@ -68,3 +68,19 @@ func TestALayerIsErasedAtOnceUnlessItIsNeededOrHeld(t *testing.T) {
 	require.Empty(t, files)
 	require.Error(t, open.Read(0, content), "an open file keeps the bytes")
 }
+
+func TestAReaderDoesNotBringBackAnErasedLayer(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	host, needed := shelves[1], reading(nil)
+	_, err := host.Image(t.Context(), layers)
+	require.NoError(t, err)
+	c := NewMaintainer(host.Depot, Care{Read: func(f func(*ledger.State)) bool { return needed(f) }})
+	require.NoError(t, c.Erase(t.Context(), layers[0]))
+	_, err = host.Image(t.Context(), layers)
+	require.Error(t, err)
+	require.False(t, host.Has(layers[0]))
+
+	needed = reading(layers)
+	_, err = host.Image(t.Context(), layers)
+	require.NoError(t, err, "the same disk has been imported again")
+}

@@ -48,6 +48,7 @@ type Depot struct {
 	mu     sync.Mutex
 	urgent map[page.Hash]int                     // calls of ensure under way
 	idle   map[page.Hash]context.CancelCauseFunc // the calls of ensureIdly under way
+	erased map[page.Hash]func() (needed bool)    // by this daemon, with the test of whether the site wants each again
 }
 
 // New serves the library to other nodes.
@@ -61,7 +62,7 @@ func New(library *image.Library, self cluster.Node, roster *cluster.Roster, tran
 	}
 	return &Depot{
 		Library: library, self: self, roster: roster, transport: transport,
-		urgent: map[page.Hash]int{}, idle: map[page.Hash]context.CancelCauseFunc{},
+		urgent: map[page.Hash]int{}, idle: map[page.Hash]context.CancelCauseFunc{}, erased: map[page.Hash]func() bool{},
 	}
 }
 
@@ -101,6 +102,10 @@ func (d *Depot) Image(ctx context.Context, layers []page.Hash, likely ...cluster
 
 // ensure gets a layer at the rank of a move. It takes over from an idle fetch, and keeps what that has brought.
 func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Site) error {
+	defer d.Hold(layer)()
+	if d.stayGone(layer) {
+		return &image.MissingError{Layer: layer}
+	}
 	d.mu.Lock()
 	d.urgent[layer]++
 	if cancel := d.idle[layer]; cancel != nil {
@@ -115,6 +120,23 @@ func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Si
 		}
 	}()
 	return d.Ensure(ctx, layer, d.sources(likely), d.dialer(urgentService))
+}
+
+// stayGone reports whether the layer was erased, and is not needed again. A reader that has it open takes the erasure for rot.
+func (d *Depot) stayGone(layer page.Hash) bool {
+	d.mu.Lock()
+	needed := d.erased[layer]
+	d.mu.Unlock()
+	return needed != nil && !d.Has(layer) && !needed()
+}
+
+// Readmit lets layers that were erased be fetched although the site does not need them yet, since an operator is naming them.
+func (d *Depot) Readmit(layers ...page.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, layer := range layers {
+		delete(d.erased, layer)
+	}
 }
 
 // ensureIdly gets a layer in the uplinks' idle time, or fails with errYielded.

@@ -19,11 +19,13 @@ import (
 //	version u8 | n u32, little-endian | n x layer's name
 //
 // A node whose ledger may be out of date closes the stream without a word.
+// It answers a stream of crampService in the same form, with the layers that it lacks the room to bring into its site.
 const (
-	lackService = "layer-lacks"
-	lackVersion = 1
-	maxLacks    = 1 << 16
-	lacksWithin = 5 * time.Second
+	lackService  = "layer-lacks"
+	crampService = "layer-cramps"
+	lackVersion  = 1
+	maxLacks     = 1 << 16
+	lacksWithin  = 5 * time.Second
 )
 
 type lackHeader struct {
@@ -43,8 +45,17 @@ func (c *Maintainer) tellLacks(_ context.Context, _ cluster.Node, conn *wan.Conn
 			lacks = append(lacks, layer)
 		}
 	}
+	tell(conn, lacks)
+}
+
+func (c *Maintainer) tellCramps(_ context.Context, _ cluster.Node, conn *wan.Conn) {
+	defer conn.Close()
+	tell(conn, c.failed(func(f failure) bool { return f.cramped }))
+}
+
+func tell(conn *wan.Conn, layers []page.Hash) {
 	_ = conn.SetDeadline(time.Now().Add(lacksWithin)) // fails only if the write will
-	_, _ = conn.Write(encodeLacks(lacks))             // the node that asked tries another
+	_, _ = conn.Write(encodeLacks(layers))            // the node that asked tries another
 }
 
 func encodeLacks(lacks []page.Hash) []byte {
@@ -69,10 +80,10 @@ func readLacks(r io.Reader) ([]page.Hash, error) {
 	return lacks, binary.Read(r, binary.LittleEndian, lacks)
 }
 
-func (d *Depot) lacksOf(ctx context.Context, node cluster.Node) ([]page.Hash, error) {
+func (d *Depot) ask(ctx context.Context, node cluster.Node, service string) ([]page.Hash, error) {
 	ctx, cancel := context.WithTimeout(ctx, lacksWithin)
 	defer cancel()
-	conn, err := d.transport.Dial(ctx, node, lackService)
+	conn, err := d.transport.Dial(ctx, node, service)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +100,7 @@ func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.H
 		if len(layers) == 0 {
 			break
 		}
-		if lacks, err := d.lacksOf(ctx, node); err == nil {
+		if lacks, err := d.ask(ctx, node, lackService); err == nil {
 			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return !slices.Contains(lacks, layer) })
 		}
 	}

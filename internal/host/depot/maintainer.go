@@ -34,16 +34,17 @@ type Maintainer struct {
 	Care
 	depot *Depot
 
-	mu           sync.Mutex
-	held         map[page.Hash]bool
-	unobtainable map[page.Hash]time.Time // when it was last tried for
+	mu       sync.Mutex
+	held     map[page.Hash]bool
+	failures map[page.Hash]failure // to bring in layers that the site still lacks
 }
 
 // NewMaintainer tells other nodes which layers this one lacks. It does nothing else until it is run.
 func NewMaintainer(d *Depot, care Care) *Maintainer {
-	c := &Maintainer{Care: care, depot: d, unobtainable: map[page.Hash]time.Time{}}
+	c := &Maintainer{Care: care, depot: d, failures: map[page.Hash]failure{}}
 	c.takeStock()
 	d.transport.Handle(lackService, c.tellLacks)
+	d.transport.Handle(crampService, c.tellCramps)
 	return c
 }
 

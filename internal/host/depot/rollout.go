@@ -7,12 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 // Every node keeps the layers of its site's images, and of each disk that it has a replica of. It copies them from its neighbours.
@@ -32,11 +33,27 @@ func (c *Maintainer) Holds(layers []page.Hash) bool {
 	return !slices.ContainsFunc(layers, func(layer page.Hash) bool { return !c.held[layer] })
 }
 
-// Unobtainable returns the layers of the site's images that it lacks, and that this node, as its porter, has failed to get.
+// A failure is a porter's last try for a layer.
+type failure struct {
+	at      time.Time
+	cramped bool // it lacked the room, so the next porter tries
+	last    bool // there is no next
+}
+
+// Unobtainable returns the layers of the site's images that it lacks, and that this node has failed to get as their last porter.
 func (c *Maintainer) Unobtainable() []page.Hash {
+	return c.failed(func(f failure) bool { return !f.cramped || f.last })
+}
+
+func (c *Maintainer) failed(match func(failure) bool) (layers []page.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Collect(maps.Keys(c.unobtainable))
+	for layer, f := range c.failures {
+		if match(f) {
+			layers = append(layers, layer)
+		}
+	}
+	return layers
 }
 
 // takeStock notes which layers the node has.
@@ -53,8 +70,10 @@ func (c *Maintainer) takeStock() {
 
 // spread copies to this node what it should hold and a neighbour has.
 func (c *Maintainer) spread(ctx context.Context) {
+	failed := map[page.Hash]time.Time{}
 	for wait := lookEvery; clock.Sleep(ctx, wait) == nil; {
 		wait = lookEvery
+		maps.DeleteFunc(failed, func(_ page.Hash, at time.Time) bool { return time.Since(at) > retryAfter })
 		var wanted, pushed []page.Hash
 		c.Read(func(state *ledger.State) {
 			wanted, _ = state.Rollout()
@@ -70,16 +89,17 @@ func (c *Maintainer) spread(ctx context.Context) {
 		absent := slices.DeleteFunc(wanted, func(layer page.Hash) bool { return c.Holds([]page.Hash{layer}) })
 		far := c.depot.lackedAt(ctx, c.depot.self.Site(), absent)
 		for _, layer := range absent {
-			if slices.Contains(far, layer) {
+			if _, resting := failed[layer]; resting || slices.Contains(far, layer) {
 				continue
 			}
 			switch err := c.copyNear(ctx, layer); {
 			case err == nil || errors.Is(err, errYielded) || ctx.Err() != nil:
-			case errors.As(err, new(*image.MissingError)):
-				wait = max(wait, restock) // a neighbour has not heard that it is needed, or is mending its copy
+			case !errors.Is(err, syscall.ENOSPC): // a neighbour is down, has not heard that it is needed, or is mending its copy
+				c.Log.Info("no neighbour has supplied a layer yet", "error", err)
+				wait = restock
 			default:
-				c.Log.Warn("cannot copy a layer from this site's other nodes yet", "error", err)
-				wait = max(wait, restock)
+				c.Log.Warn("cannot copy a layer that this node should hold", "error", err)
+				failed[layer] = time.Now()
 			}
 		}
 	}
@@ -88,8 +108,7 @@ func (c *Maintainer) spread(ctx context.Context) {
 // copyNear fetches nothing that the site has stopped needing, which could bring back a layer that has been erased.
 func (c *Maintainer) copyNear(ctx context.Context, layer page.Hash) error {
 	defer c.depot.Hold(layer)()
-	needed := false
-	if c.Read(func(state *ledger.State) { needed = state.Needed()[layer] }); !needed {
+	if !c.inUse(layer) {
 		return nil
 	}
 	defer c.takeStock()
@@ -103,34 +122,41 @@ func (c *Maintainer) unsound(ctx context.Context, layers []page.Hash) []page.Has
 // rollOut brings into the site the layers of its images that it lacks, while this node is the porter.
 func (c *Maintainer) rollOut(ctx context.Context) {
 	for clock.Sleep(ctx, lookEvery) == nil {
-		for _, layer := range c.toCarry(ctx) {
+		layers, last := c.toCarry(ctx)
+		for _, layer := range layers {
 			switch err := c.carry(ctx, layer); {
 			case err == nil:
 				c.Log.Info("a layer has arrived from another site", "layer", layer.String())
 			case !errors.Is(err, errYielded) && ctx.Err() == nil:
 				c.Log.Warn("cannot get an image's layer yet", "error", err)
 				c.mu.Lock()
-				c.unobtainable[layer] = time.Now()
+				c.failures[layer] = failure{time.Now(), errors.Is(err, syscall.ENOSPC), last}
 				c.mu.Unlock()
 			}
 		}
 	}
 }
 
-// toCarry returns the layers that are due to be asked of other sites, and forgets the failures of any that the site now has.
-func (c *Maintainer) toCarry(ctx context.Context) []page.Hash {
-	var layers []page.Hash
-	c.Read(func(state *ledger.State) {
-		if all, porter := state.Rollout(); porter == c.depot.self {
-			layers = all
-		}
-	})
-	layers = c.depot.lackedAt(ctx, c.depot.self.Site(), c.unsound(ctx, layers))
+// toCarry returns the layers that this node is due to ask other sites for, and whether it is the last of the porters.
+// It forgets its failures to get any that are no longer its to get.
+func (c *Maintainer) toCarry(ctx context.Context) (layers []page.Hash, last bool) {
+	var porters []cluster.Node
+	c.Read(func(state *ledger.State) { layers, porters = state.Rollout() })
+	turn := slices.Index(porters, c.depot.self)
+	if turn == 0 {
+		layers = c.unsound(ctx, layers)
+	} else {
+		layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return turn < 0 || c.Holds([]page.Hash{layer}) })
+	}
+	for i := 0; i < turn && len(layers) > 0; i++ {
+		cramps, _ := c.depot.ask(ctx, porters[i], crampService) // one that is silent keeps its turn until it is marked down
+		layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return !slices.Contains(cramps, layer) })
+	}
+	layers = c.depot.lackedAt(ctx, c.depot.self.Site(), layers)
 	c.mu.Lock()
-	maps.DeleteFunc(c.unobtainable, func(layer page.Hash, _ time.Time) bool { return !slices.Contains(layers, layer) })
-	layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return time.Since(c.unobtainable[layer]) < retryAfter })
-	c.mu.Unlock()
-	return layers
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.failures, func(layer page.Hash, _ failure) bool { return !slices.Contains(layers, layer) })
+	return slices.DeleteFunc(layers, func(layer page.Hash) bool { return time.Since(c.failures[layer].at) < retryAfter }), turn == len(porters)-1
 }
 
 // carry brings a layer into the site. It asks the other sites at random, so that those which have it by now share

@@ -64,3 +64,11 @@ func TestARecoveryPassesOverCheckpointsThatHaveRotted(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedImportLeavesNoCopyOfTheDisk(t *testing.T) {
+	w := onLoopback(t)
+	layer := w.imports(south, "same", noise(mib/16))
+	w.must("site", "drain", "north")
+	w.fails(refused, "desktop", "import", "alice", filepath.Join(w.dir, "same.raw"), "--site", "north", "--memory", "1MiB", "--workload", "off")
+	w.heldAt(layer, south)
+}

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -22,9 +22,9 @@ func withSpares(nodes int) config {
 	return cfg
 }
 
-// checkpointed returns the nodes of a site that have a checkpoint of the desktop.
-func (s stage) checkpointed(site cluster.Site) []*node {
-	return slices.DeleteFunc(s.site(site), func(n *node) bool {
+// checkpointed returns the nodes of site a that have a checkpoint of the desktop.
+func (s stage) checkpointed() []*node {
+	return slices.DeleteFunc(s.site("a"), func(n *node) bool {
 		if !n.serving() {
 			return true
 		}
@@ -36,7 +36,7 @@ func (s stage) checkpointed(site cluster.Site) []*node {
 // whole waits until three nodes of site a are listed for the standby, and have a checkpoint.
 func (d *disaster) whole() {
 	d.until("the standby has three whole copies", restWithin, func() bool {
-		kept := d.checkpointed("a")
+		kept := d.checkpointed()
 		return len(kept) == ledger.Replication && !slices.ContainsFunc(kept, func(n *node) bool {
 			rec := d.record(n.name)
 			return rec.Joining != "" || !slices.Contains(rec.Replicas, n.daemon.self)
@@ -64,7 +64,7 @@ func TestACheckpointOutlivesEveryNodeThatHeldIt(t *testing.T) {
 				if s.chance(0.5) {
 					d.declare()
 				}
-				for _, n := range s.checkpointed("a") {
+				for _, n := range s.checkpointed() {
 					away := leave(n)
 					s.run(pick(s.world, time.Second, s.failoverAfter+soon))
 					away.heal()
@@ -83,7 +83,7 @@ func TestRemovingEveryNodeOfAStandbyKeepsItsCheckpoint(t *testing.T) {
 		d := newDisaster(s)
 		d.writeOff("b/1", "b/2", "b/3")
 		d.faults = nil
-		holders := s.checkpointed("a")
+		holders := s.checkpointed()
 		for _, n := range holders {
 			s.command("a", ledger.StartDrain{Node: n.name, Removing: true})
 			s.run(s.between(0, time.Second))
@@ -161,4 +161,54 @@ func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A standby gives way only to a desktop that a host has.
+func TestASearchSaysWhenADesktopHasNoHost(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		hostless := func() bool {
+			var answer *site.Located
+			seeker := s.node("b/1").daemon
+			seeker.post(func() {
+				seeker.agent.Vouch(s.d.name, pki.TokenID{}, func(l site.Located, err error) {
+					s.must(err)
+					answer = &l
+				})
+			})
+			s.until("the search ends", soon, func() bool { return answer != nil })
+			return answer.Hostless
+		}
+		require.False(s, hostless())
+		s.stormy = true
+		s.node("a/1").crash()
+		s.run(soon)
+		require.True(s, hostless())
+	})
+}
+
+func TestAStandbyIsWholeAgainAfterFaultsInItsRepair(t *testing.T) {
+	playOn(t, withSpares(5), 6**plays, func(s stage) {
+		d := newDisaster(s)
+		d.writeOff("b/1", "b/2", "b/3")
+		d.faults = nil
+		for range 3 {
+			cancel := s.when(pick[any](s.world, site.Kept{}, site.Borrow{}, site.AskPart{}, site.Part{}), func(p packet) {
+				n := pick(s.world, s.byName[p.from.Node], p.to)
+				f := pick(s.world, (*node).crash, (*node).crashDaemon, (*node).pause, (*node).unplug, (*node).fillDisk)(n)
+				s.after(s.between(0, 2*s.failoverAfter), f.heal)
+			})
+			n := pick(s.world, s.checkpointed()...)
+			away := n.crash()
+			s.run(s.failoverAfter + soon)
+			cancel()
+			away.heal()
+			s.until("the faults end", restWithin, func() bool {
+				return len(s.faults) == 0 && !slices.ContainsFunc(s.site("a"), func(n *node) bool { return !n.serving() })
+			})
+			require.NotEmpty(s, s.checkpointed())
+			d.whole()
+		}
+		d.declare()
+		d.recovers()
+	})
 }

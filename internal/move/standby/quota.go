@@ -13,6 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -115,15 +117,15 @@ func (s *Shelf) inventoryAfter(recent map[string]eviction) inventory {
 	return inv
 }
 
-// findable reports for each standby whether its desktop can be found. Any other may be the last copy of one whose site has been lost (R2).
+// findable reports for each standby whether its desktop can be found on a host. Any other may be the last copy of one whose site or disks have been lost (R2).
 func (s *Shelf) findable(ctx context.Context, holdings []holding) []bool {
 	found := make([]bool, len(holdings))
 	var searches errgroup.Group
 	searches.SetLimit(maxSearches)
 	for i, h := range holdings {
 		searches.Go(func() error {
-			_, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(cluster.Node, error)) { s.cfg.Site.Agent.Find(h.record.Name, done) })
-			found[i] = err == nil
+			at, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(site.Located, error)) { s.cfg.Site.Agent.Vouch(h.record.Name, pki.TokenID{}, done) })
+			found[i] = err == nil && at.ID == h.record.Spec.ID && !at.Hostless
 			return nil
 		})
 	}

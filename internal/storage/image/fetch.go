@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -40,6 +41,9 @@ func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[c
 	}
 	defer r.close()
 	if err := r.fromAny(ctx, sources, dial); err != nil {
+		if errors.Is(err, syscall.ENOSPC) {
+			r.indexed = nil // so that its part goes
+		}
 		return err
 	}
 	if err := l.publish(r.file, name); err != nil {
@@ -70,7 +74,7 @@ func (l *Library) startRepair(name page.Hash) (*repair, error) {
 	if file, err = os.OpenFile(own+partialSuffix, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	writer := &steadyWriter{file: file}
+	writer := &steadyWriter{file: file, room: l.room}
 	if info, err := file.Stat(); err == nil && info.Size() == 0 {
 		l.salvage(io.NewOffsetWriter(writer, 0), name)
 	}
@@ -111,6 +115,8 @@ func (r *repair) fromAny(ctx context.Context, sources iter.Seq[cluster.Node],
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case errors.Is(err, syscall.ENOSPC):
+			return fmt.Errorf("fetch layer %s: %w", r.name, err)
 		case !errors.Is(err, errLacking):
 			failures = append(failures, fmt.Errorf("from %s: %w", source, err))
 		}
@@ -138,6 +144,15 @@ func (r *repair) from(ctx context.Context, dial func() (net.Conn, error)) error 
 		if err := r.survey(ctx); is[*CorruptError](err) {
 			return errors.New("it sent an index that does not match the layer's name")
 		} else if err != nil {
+			return err
+		}
+	}
+	if ctx.Value(unhurried{}) != nil { // one that a desktop waits for is at least tried
+		var bytes int64
+		for _, span := range r.wanted {
+			bytes += int64(span.Count) * page.Size
+		}
+		if err := r.writer.room.errIfLacking(bytes); err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,7 @@ func LayerPath(dir string, name page.Hash) string {
 
 // A Library is the set of layers that a node holds. It is safe for concurrent use.
 type Library struct {
+	room Room
 	dir  string
 	dirs []string // dir, then the shared folders
 

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"cmp"
 	"os"
 	"sync/atomic"
 
@@ -12,6 +13,7 @@ const syncEvery = 8 << 20
 // A steadyWriter syncs a file as it writes it. Desktops' own syncs would wait behind a whole layer that was flushed at once.
 type steadyWriter struct {
 	file    *os.File
+	room    Room // nil for a file that does not grow
 	written atomic.Int64
 }
 
@@ -19,7 +21,7 @@ func (w *steadyWriter) WriteAt(p []byte, off int64) (int, error) {
 	n, err := w.file.WriteAt(p, off)
 	if total := w.written.Add(int64(n)); err == nil && total/syncEvery != (total-int64(n))/syncEvery {
 		defer pace.Begin().End()
-		err = w.file.Sync()
+		err = cmp.Or(w.file.Sync(), w.room.errIfLacking(0))
 	}
 	return n, err
 }

@@ -1,0 +1,17 @@
+package node
+
+import (
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// hasLayerRoom is an image.Room. Layers stop at the floor below which desktops' writes are rationed, and standbys give way to them.
+func (n *node) hasLayerRoom(bytes int64) bool {
+	var space ledger.Space
+	space.Size, space.Free, _ = vfs.Space(n.cfg.LayersDir()) // a disk that fails is reported by those who write to it
+	if space.Free -= bytes; bytes > 0 && space.Short() {
+		_, standbys, _ := n.shelf.Usage()
+		space.Free += standbys
+	}
+	return !space.Short()
+}
