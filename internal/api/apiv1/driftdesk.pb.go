@@ -5784,7 +5784,7 @@ type ListLayersResponse struct {
 	Holdings         []*ListLayersResponse_Holding `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	Uses             []*ListLayersResponse_Use     `protobuf:"bytes,2,rep,name=uses,proto3" json:"uses,omitempty"`
 	UnreachableNodes []string                      `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	// With this_node: the layers of its site's images that the site lacks, and that this node has tried and failed to get.
+	// With this_node: the layers of its site's images that the site lacks, and that this node has tried for and no later porter will.
 	Unobtainable  []string `protobuf:"bytes,4,rep,name=unobtainable,proto3" json:"unobtainable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6704,7 +6704,9 @@ type RemoveImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty means every site.
-	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Erases its top layer at once, unless an image or a desktop uses that.
+	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6752,6 +6754,13 @@ func (x *RemoveImageRequest) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *RemoveImageRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
+	}
+	return false
 }
 
 func (x *RemoveImageRequest) GetSeen() string {
@@ -6933,7 +6942,9 @@ type RecordImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Image *Image                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// Takes the name away from the image's site, in place of pushing the image there.
-	Remove        bool   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// As in RemoveImageRequest.
+	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6979,6 +6990,13 @@ func (x *RecordImageRequest) GetImage() *Image {
 func (x *RecordImageRequest) GetRemove() bool {
 	if x != nil {
 		return x.Remove
+	}
+	return false
+}
+
+func (x *RecordImageRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
 	}
 	return false
 }
@@ -13704,10 +13722,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"m\n" +
 	"\x11PushImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"P\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"f\n" +
 	"\x12RemoveImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
+	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"o\n" +
 	"\x13RemoveImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
@@ -13718,10 +13737,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\"m\n" +
 	"\x11FindImageResponse\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
-	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"k\n" +
+	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x81\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x12\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
+	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordImageResponse\"\x9f\x01\n" +
 	"\n" +
