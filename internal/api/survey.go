@@ -102,6 +102,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			}
 			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
 		}
+		if time.Since(d.Doubted) < rebootsWithin {
+			troubles.add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
+		}
 		if cause := d.HeldUp(); cause != "" {
 			troubles.add("disk requests wait for "+cause, d.Name)
 		}

@@ -81,8 +81,18 @@ type node struct {
 
 // Run runs a daemon until ctx ends or it fails. Its desktops outlive it, and stop when their leases end.
 // The hook may be nil.
-func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
+func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) error {
 	coarsenTimers()
+	for {
+		err := runOnce(ctx, cfg, log, hook)
+		if !errors.Is(err, errFolderReplaced) {
+			return err
+		}
+		log.Error("the daemon starts again, in a new incarnation", "error", err)
+	}
+}
+
+func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
 	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewGate(bootWork), disk: metrics.NewDisk(vfs.OS)}
 	if err := n.loadIdentity(); err != nil {
 		return err

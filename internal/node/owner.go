@@ -27,7 +27,7 @@ const (
 func (n *node) claimFolders() (release func(), err error) {
 	self := fmt.Sprintf("node %s of cluster %s", n.cfg.Name, n.identity.Trust().Fingerprint())
 	data, run := n.cfg.DataDir, n.cfg.RunDir
-	if err := errors.Join(vfs.OS.MkdirAll(data), vfs.OS.MkdirAll(run)); err != nil {
+	if err := errors.Join(vfs.EnsureDir(vfs.OS, data), vfs.EnsureDir(vfs.OS, run)); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(run)

@@ -19,11 +19,14 @@ const (
 	reserveCopies = 3
 )
 
-// watchSpace keeps room for the ledger, and keeps the agent told how full the data folder's file system is.
+// watchSpace keeps room for the ledger, and keeps the agent told how full the data folder's file system is. It fails if that folder is replaced.
 func (n *node) watchSpace(ctx context.Context) error {
 	ticker := time.NewTicker(measureSpaceEvery)
 	defer ticker.Stop()
 	for reserved := true; ; {
+		if err := n.witness.check(); err != nil {
+			return err
+		}
 		err := n.fillReserve()
 		if err != nil && reserved {
 			n.log.Warn("cannot reserve disk space for the ledger", "error", err)

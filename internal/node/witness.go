@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -28,7 +29,7 @@ type witness struct {
 // openWitness takes the data folder for this daemon alone.
 func openWitness(dataDir, runDir string) (*witness, error) {
 	for _, dir := range []string{dataDir, runDir} {
-		if err := vfs.OS.MkdirAll(dir); err != nil {
+		if err := vfs.EnsureDir(vfs.OS, dir); err != nil {
 			return nil, err
 		}
 	}
@@ -60,6 +61,20 @@ func openWitness(dataDir, runDir string) (*witness, error) {
 		_ = os.Remove(w.paths[1]) // if it stays, it matches nothing that this daemon writes
 	}
 	return w, nil
+}
+
+var errFolderReplaced = errors.New("the data folder has been removed, replaced or unmounted while the daemon ran")
+
+// check fails if the data folder is no longer the one that this daemon has locked.
+func (w *witness) check() error {
+	named, err := os.Stat(w.lock.Name())
+	if errors.Is(err, os.ErrNotExist) {
+		return errFolderReplaced
+	}
+	if locked, other := w.lock.Stat(); err == nil && other == nil && !os.SameFile(named, locked) {
+		return errFolderReplaced
+	}
+	return nil // a disk that fails is reported by those who write to it
 }
 
 func (w *witness) text() []byte { return fmt.Appendf(nil, "%d %s\n", w.incarnation, w.place) }

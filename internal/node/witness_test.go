@@ -81,3 +81,15 @@ func TestAFolderTakesOneDaemon(t *testing.T) {
 	first.close()
 	require.True(t, start(t, data, run, false).intact, "the refused daemon changed nothing")
 }
+
+func TestADaemonNoticesThatItsFolderIsReplaced(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "data")
+	w, err := openWitness(data, t.TempDir())
+	require.NoError(t, err)
+	defer w.close()
+	require.NoError(t, w.check())
+	require.NoError(t, os.Rename(data, data+".old"))
+	require.ErrorIs(t, w.check(), errFolderReplaced)
+	require.NoError(t, os.Mkdir(data, 0o700))
+	require.ErrorIs(t, w.check(), errFolderReplaced)
+}

@@ -8,6 +8,7 @@
 
 **Fix.** Opening again never creates a store, and the store must have the position and every block that was durable. Otherwise it is damaged, and is unlisted and refilled.
 An idle replica would never have noticed, so each node also checks that 16 replicas' open files a second are still the ones in their folders. A store does so before it adds a file.
+A daemon whose whole folder is replaced starts again by itself, in a new incarnation, and a ledger whose file is replaced writes it again.
 The new test showed that a damaged replica could not be removed once `desktops` itself was gone. That is mended too.
 
 **Cost.** A few calls of `stat` for each segment that is checked. A host whose copy vanishes reboots the desktop on a peer.

@@ -66,6 +66,14 @@ func WriteFile(fs FS, path string, data []byte) error {
 	return fs.SyncDir(filepath.Dir(path))
 }
 
+// EnsureDir is MkdirAll for a folder that nearly always exists. It then waits for no sync.
+func EnsureDir(fs FS, dir string) error {
+	if _, err := fs.List(dir); err == nil {
+		return nil
+	}
+	return fs.MkdirAll(dir)
+}
+
 // ReadFile returns the content of the file at path.
 func ReadFile(fs FS, path string) ([]byte, error) {
 	f, err := fs.Open(path)

@@ -200,7 +200,7 @@ func (m *Member) Start() {
 		return
 	}
 	if m.cfg.Intact {
-		m.admit(m.log.export())
+		m.resume()
 	} else {
 		m.census = &census{answers: map[cluster.Node]*Standing{}}
 	}
@@ -213,25 +213,34 @@ func (m *Member) Close() error { return cmp.Or(m.log.close(), m.log.mark.Close()
 // admit makes the given log this member's, and starts Raft on it.
 func (m *Member) admit(log *logImage) {
 	m.census, m.raft = nil, nil
-	m.log.replace(log, func() {
-		m.restore(log.snapshot)
-		node, err := raft.NewRawNode(&raft.Config{
-			ID: m.id, Storage: m.log.memory, Applied: m.applied, AsyncStorageWrites: true,
-			HeartbeatTick: 2, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
-			// A follower whose disk fails acknowledges nothing, and needs every entry for its lease. So only compaction bounds what is sent.
-			MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: math.MaxInt, MaxCommittedSizePerReady: 1 << 20, MaxUncommittedEntriesSize: 64 << 20,
-			Logger: quiet{},
-		})
-		if err != nil {
-			m.cfg.Failed(fmt.Errorf("start Raft: %w", err))
-			return
-		}
-		m.raft, m.barriers = node, nil
-		m.setLead(raft.None)
-		m.postponeElection()
-		m.cfg.Admitted()
-		m.handleReady()
+	m.log.replace(log, func() { m.run(log) })
+}
+
+// resume starts Raft on an intact file without waiting for the disk. Every vote and acknowledgement waits for the file to be written again.
+func (m *Member) resume() {
+	log := m.log.export()
+	m.log.replace(log, func() {})
+	m.run(log)
+}
+
+func (m *Member) run(log *logImage) {
+	m.restore(log.snapshot)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: m.id, Storage: m.log.memory, Applied: m.applied, AsyncStorageWrites: true,
+		HeartbeatTick: 2, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		// A follower whose disk fails acknowledges nothing, and needs every entry for its lease. So only compaction bounds what is sent.
+		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: math.MaxInt, MaxCommittedSizePerReady: 1 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		Logger: quiet{},
 	})
+	if err != nil {
+		m.cfg.Failed(fmt.Errorf("start Raft: %w", err))
+		return
+	}
+	m.raft, m.barriers = node, nil
+	m.setLead(raft.None)
+	m.postponeElection()
+	m.cfg.Admitted()
+	m.handleReady()
 }
 
 // Leader returns the node that leads, as far as this one knows. Any goroutine may call it.

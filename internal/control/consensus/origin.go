@@ -20,7 +20,7 @@ var errForeign = errors.New("it is another site's")
 // readLog returns a nil log for a file that is empty. It makes one that is missing.
 func readLog(fs vfs.FS, path string) (*record.Log, *logImage, error) {
 	var records [][]byte
-	file, err := record.Open(fs, path, func(r record.Record) error {
+	file, err := record.Resume(fs, path, func(r record.Record) error {
 		records = append(records, r.Head)
 		return nil
 	})

@@ -167,6 +167,9 @@ func (s *storage) save(records [][]byte, rewrite bool) error {
 		s.file = file
 		return nil
 	}
+	if same, err := s.file.At(s.cfg.Path); !same { // the next write replaces it
+		return cmp.Or(err, fmt.Errorf("%s has been removed or replaced while it was in use", s.cfg.Path))
+	}
 	for _, r := range records {
 		if err := s.file.Append(r); err != nil {
 			return err

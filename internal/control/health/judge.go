@@ -13,6 +13,7 @@ import (
 type Vitals struct {
 	Sync      time.Duration // of its last probe, or of the one under way if that is longer
 	Late      time.Duration // three in ten of its timers are, or more
+	Lately    time.Duration `cbor:",omitempty"` // two of its last few are, so it shows sooner
 	Loss      float64       // the share of pings, on its best path
 	Gaps      int           // the runs of them that were lost, likewise
 	RoundTrip time.Duration // likewise
@@ -21,6 +22,17 @@ type Vitals struct {
 
 // onWire returns the round trip without the time that a ping and its answer may have waited for this node's cores.
 func (v Vitals) onWire() time.Duration { return max(v.RoundTrip-wakeupsInPing*v.Late, 0) }
+
+// onDisk returns the sync's time, unless the waits for this node's cores could account for it.
+func (v Vitals) onDisk() time.Duration {
+	if v.Sync <= wakeupsInSync*max(v.Late, v.Lately) {
+		return 0
+	}
+	return v.Sync
+}
+
+// wakeupsInSync counts the times that a probe, and the file system's journal for it, may have to wait for a core.
+const wakeupsInSync = 8
 
 // wakeupsInPing counts the goroutines of one node that a ping and its answer pass through.
 const wakeupsInPing = 4
@@ -66,7 +78,7 @@ type sign struct {
 // signs has first the causes that would explain later ones.
 var signs = [...]sign{
 	timeSign(ledger.Starved, lateTimer, "its timers are %v late", func(v Vitals) time.Duration { return v.Late }),
-	timeSign(ledger.SlowDisk, slowSync, "a sync takes %v or more", func(v Vitals) time.Duration { return v.Sync }),
+	timeSign(ledger.SlowDisk, slowSync, "a sync takes %v or more", Vitals.onDisk),
 	{ledger.Lossy, func(v Vitals) float64 { return float64(v.Gaps) / mostGaps }, func(v Vitals) string { return fmt.Sprintf("%.0f%% or more of its pings are lost", 100*v.Loss) }},
 	timeSign(ledger.Delayed, longRoundTrip, "a round trip in its site takes %v", Vitals.onWire),
 	{ledger.FullDisk, fullness, func(Vitals) string { return "its desktops' writes are held back" }},

@@ -109,3 +109,18 @@ func TestAnOutageIsOneGap(t *testing.T) {
 	require.Equal(t, []any{0.5, 1}, loss(func(i int) bool { return i >= 50 && i < 70 }))
 	require.Equal(t, []any{0.25, 10}, loss(func(i int) bool { return i%4 == 0 }))
 }
+
+func TestANodeThatWaitsForItsCoresIsNotBlamedForItsDisk(t *testing.T) {
+	cause := func(mine Vitals) (cause ledger.Cause) {
+		var j judge
+		for i := range 2 * ownTicks {
+			cause = j.weigh(clock.Time(time.Hour).Add(time.Duration(i)*tick), mine, []Vitals{{}, {}}).Cause
+		}
+		return cause
+	}
+	const ms = time.Millisecond
+	require.Empty(t, cause(Vitals{Sync: 172 * ms, Late: 60 * ms}))
+	require.Empty(t, cause(Vitals{Sync: 172 * ms, Lately: 60 * ms}))
+	require.Equal(t, ledger.SlowDisk, cause(Vitals{Sync: 172 * ms, Late: 5 * ms}))
+	require.Equal(t, ledger.SlowDisk, cause(Vitals{Sync: 2000 * ms, Late: 60 * ms}))
+}

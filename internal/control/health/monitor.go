@@ -140,7 +140,7 @@ func (m *Monitor) tick() {
 
 // measure takes the best of the paths for the port's reading. A bad port spoils all of its own node's, and only one of any other's.
 func (m *Monitor) measure(now clock.Time) {
-	m.vitals = Vitals{Sync: m.lastSync, Late: quantile(m.late, 0.7), Space: m.cfg.Space()}
+	m.vitals = Vitals{Sync: m.lastSync, Late: quantile(m.late, 0.7), Lately: quantile(m.late[lateTicks-ownTicks:], 0.7), Space: m.cfg.Space()}
 	if m.probing {
 		m.vitals.Sync = max(m.lastSync, now.Sub(m.probed))
 	}

@@ -112,6 +112,9 @@ type Desktop struct {
 	Rot       store.RotError `cbor:",omitzero"`
 	Forfeited bool           `cbor:",omitempty"`
 
+	// Doubted is when a failover last chose a disk that may lack acknowledged writes, with no operator's leave.
+	Doubted time.Time `cbor:",omitzero"`
+
 	Holdup Holdup `cbor:",omitzero"`
 
 	// Stopped means that Epoch has a disk and no process.

@@ -173,6 +173,7 @@ type Assign struct {
 	Host  cluster.Member
 
 	Unlistings uint64
+	Certainty  Certainty `cbor:",omitempty"`
 
 	// Unsure means that too few replicas were read to rule out a later disk.
 	Unsure bool `cbor:",omitempty"`
@@ -191,6 +192,8 @@ func (c Assign) apply(t *txn) error {
 			if d.Floor, d.Leave = (store.Position{}), (Leave{}); t.Guarded() {
 				d.Salvaged = d.Epoch
 			}
+		} else {
+			t.noteCertainty(d, c.Certainty)
 		}
 		d.Host, d.Replicas[i], d.Term.Index, d.Salvage = c.Host, c.Host, t.Index, false
 		d.Shunned, d.Crowded = nil, !d.Stopped && !t.CanBoot(c.Host.Node, d)

@@ -12,6 +12,7 @@ import (
 // A commit is one turn of work on a store, off the loop.
 type commit struct {
 	first   bool // of this daemon
+	lazy    bool // the first only shows what is there, so that a host's restart waits for no slow disk
 	reopen  bool
 	staged  []change
 	changes []change
@@ -22,7 +23,8 @@ type commit struct {
 	stamp store.Stamp
 	tree  *hashtree.Tree
 
-	spilled []change // by an earlier daemon
+	spilled []change    // by an earlier daemon
+	files   []spillFile // that hold them
 	untidy  bool
 	err     error
 }
@@ -33,9 +35,7 @@ func (c *commit) run(r *Replica) {
 			return
 		}
 	}
-	if c.err = c.write(r.Store()); c.err == nil && c.first {
-		_ = r.cfg.Spills.FS.RemoveAll(r.cfg.SpillDir) // files that stay are behind the store, and are never replayed
-	}
+	c.err = c.write(r.Store())
 }
 
 func (c *commit) open(r *Replica) error {
@@ -44,7 +44,7 @@ func (c *commit) open(r *Replica) error {
 	}
 	open := store.Reopen
 	if c.first {
-		open = store.Open
+		open = store.Resume
 	}
 	s, err := open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)
 	if err != nil {
@@ -53,19 +53,20 @@ func (c *commit) open(r *Replica) error {
 	if !c.first && !c.follows(s) {
 		return errors.Join(fmt.Errorf("%w: %s has lost writes while it was in use", store.ErrDamaged, r.cfg.Dir), s.Close())
 	}
+	s.Share(r.cfg.Room)
 	for _, ch := range c.staged {
 		s.Stage(ch.written())
 	}
 	if r.store.Store(s); !c.first {
 		return nil
 	}
-	c.spilled, err = readSpills(r.cfg.Spills.FS, r.cfg.SpillDir, s.Stamp().Position)
+	c.spilled, c.files, err = readSpills(r.cfg.Spills.FS, r.cfg.SpillDir, s.Stamp().Position)
 	return err
 }
 
 func (c *commit) write(s *store.Store) error {
 	// Tidying goes on beside commits. Only a writer that has outrun it is made to help.
-	for steps := 1 + c.size/tidyPerStep; steps > 0 && c.sync && s.Overgrown(); steps-- {
+	for steps := 1 + c.size/tidyPerStep; steps > 0 && c.sync && !c.lazy && s.Overgrown(); steps-- {
 		_, err := s.Tidy()
 		if _, rot := errors.AsType[*store.RotError](err); rot {
 			break // its repair is one of these commits
@@ -95,8 +96,10 @@ func (c *commit) write(s *store.Store) error {
 	if !c.sync {
 		return nil
 	}
-	if err := s.Sync(); err != nil {
-		return err
+	if !c.lazy {
+		if err := s.Sync(); err != nil {
+			return err
+		}
 	}
 	c.tree, c.untidy = s.Tree(), s.Untidy()
 	return nil

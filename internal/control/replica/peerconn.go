@@ -53,7 +53,8 @@ type stream struct {
 	heard   clock.Time // from the peer, or when it was first owed an answer
 	nudged  clock.Time
 
-	probe   *Probe // unanswered
+	found   store.Position // the peer's, as the session began
+	probe   *Probe         // unanswered
 	descent *hashtree.Descent
 	ours    *hashtree.Tree
 	written map[page.Number]bool // since ours was taken, so the peer has been sent them
@@ -167,7 +168,7 @@ func (l *peerConn) probed(p Probed) {
 		r.Resign()
 		r.cfg.Changed()
 	case l.phase == probing:
-		l.phase, l.written = copying, map[page.Number]bool{}
+		l.phase, l.written, l.found = copying, map[page.Number]bool{}, p.Position
 		l.w.r.show(l.inSession(func() {
 			l.ours = l.w.r.Tree()
 			l.descent = hashtree.NewDescent(l.ours, p.Root)
@@ -220,6 +221,9 @@ func (l *peerConn) copy(todo []page.Number) {
 						r.damaged = true // a standby can be sent again
 						r.cfg.Changed()
 					}
+					if l.session == session && errors.Is(err, rot) && l.excuse(*rot) {
+						todo = slices.DeleteFunc(todo, func(n page.Number) bool { return n == rot.Number })
+					}
 					again()
 				})
 			} else {
@@ -227,6 +231,20 @@ func (l *peerConn) copy(todo []page.Number) {
 			}
 		})
 	})
+}
+
+// excuse sends a peer a block as rotten, so that writes to others need not wait for the node that may still have it (D5).
+// That is only for a peer that has merely lagged in this term. Any other may hold a later version, or take that node's place.
+func (l *peerConn) excuse(rot store.RotError) bool {
+	r := l.w.r
+	if l.w.role.Standby || l.found.Term != l.w.role.Term || l.peer.Replaces != l.peer.Member.Node || !r.cfg.Excuses() {
+		return false
+	}
+	if !l.written[rot.Number] {
+		l.w.excused = append(l.w.excused, rot)
+		l.append([]store.Block{store.Rotten(rot)}, false, nil)
+	}
+	return true
 }
 
 // forward passes on the writer's latest write.

@@ -154,6 +154,11 @@ func (r *Replica) mend(f Fetched) {
 		return
 	}
 	switch w := r.writer; {
+	case b.Hash == p.hash && w != nil && slices.Contains(w.excused, store.RotError{Number: b.Number, Hash: b.Hash}):
+		if !r.writing(b.Number) && r.Store().Hash(b.Number) == b.Hash && !r.cfg.Leaving() { // or else it is asked for again
+			w.excused = slices.DeleteFunc(w.excused, func(rot store.RotError) bool { return rot.Number == b.Number })
+			r.replace(b)
+		}
 	case b.Hash == p.hash:
 		answer := r.endRepair(b.Number)
 		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() {
@@ -167,7 +172,7 @@ func (r *Replica) mend(f Fetched) {
 	}
 }
 
-// replace ends a repair with other content than the block had.
+// replace ends a repair with a write, which the peers get too.
 func (r *Replica) replace(b store.Block) {
 	answer := r.endRepair(b.Number)
 	r.writer.Write([]store.Block{b}, false, func(error) {})

@@ -55,6 +55,13 @@ type Config struct {
 	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
 	Copies, Tidying *Throttle
 
+	// Hosted means that this node runs the desktop, and that no cutover needs to know what the replica has synced.
+	Hosted bool
+
+	// Room is the space that compaction may use. Resident reports whether the disk is no standby's, which may have a checkpoint.
+	Room     *store.Room
+	Resident func() bool
+
 	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
 	MayWrite func(cluster.Member, store.Term) bool
 
@@ -75,6 +82,9 @@ type Config struct {
 
 	// Dispensable reports whether the other replicas are well, so that this one may be given up for a fault that might yet pass.
 	Dispensable func() bool
+
+	// Excuses reports whether a peer may come into step without a block that has rotted here.
+	Excuses func() bool
 
 	// Forfeited reports whether an operator has given up the Lost block, so that the newest that is left may take its place.
 	Forfeited func(store.RotError) bool
@@ -97,12 +107,13 @@ type Replica struct {
 	unread   int   // the times in a row for which that has been store.ErrUnreadable
 	damaged  bool
 	checking bool
+	resuming bool // what the store was opened with has yet to be synced, so the queue is not empty
 	closing  func()
 	spiller
 	marker
 
-	stamp store.Stamp    // durable
-	tree  *hashtree.Tree // durable; nil until the store is open
+	stamp store.Stamp    // durable, unless it is resuming
+	tree  *hashtree.Tree // likewise; nil until the store is open
 	fence store.Term     // no lower term may write
 	whole bool           // the last change that was queued carried a position
 
@@ -237,11 +248,11 @@ func (r *Replica) work() {
 // again and repeats them, which does no harm to those that reached the disk.
 func (r *Replica) commit() {
 	n, size := 0, 0
-	for ; n < len(r.queue) && (size < maxCommit || n < r.staged); n++ { // a slow disk catches up in one sync
+	for ; r.tree != nil && n < len(r.queue) && (size < maxCommit || n < r.staged); n++ { // a slow disk catches up in one sync
 		size += sizeOf(r.queue[n].blocks)
 	}
 	job := commit{changes: r.queue[r.stored:n:n], size: size, first: r.tree == nil, reopen: r.tree == nil || r.err != nil, staged: r.queue[:r.staged]}
-	job.stamp, job.tree = r.stamp, r.tree
+	job.stamp, job.tree, job.lazy = r.stamp, r.tree, job.first && r.cfg.Hosted
 	job.sync = job.reopen || size >= maxCommit || slices.ContainsFunc(job.changes, func(c change) bool { return !c.more })
 	r.busy = true
 	r.cfg.Loop.Go(func() { job.run(r) }, func() { r.committed(&job) })
@@ -284,8 +295,15 @@ func (r *Replica) committed(job *commit) {
 	if r.stamp.Position.Term.Compare(r.fence) > 0 {
 		r.fence = r.stamp.Position.Term
 	}
-	if job.first {
+	if r.resuming = job.lazy; job.first {
+		r.files = job.files
+		for _, f := range r.files {
+			r.countSpilled(f.size)
+		}
 		r.checkMark()
+	}
+	if r.resuming {
+		r.enqueue(change{})
 	}
 	r.setMark()
 	r.queue = r.queue[len(group):]
@@ -333,6 +351,7 @@ func (r *Replica) tidy() {
 }
 
 // Check notices files that have been removed or replaced under the replica, which could go on writing to them for long.
+// It also takes up compaction that lacked room, or that a lack of room has made due.
 func (r *Replica) Check() {
 	if r.checking || !r.Usable() || r.err != nil {
 		return
@@ -340,9 +359,12 @@ func (r *Replica) Check() {
 	var err error
 	s := r.Store()
 	r.checking = true
+	s.SetThrifty(r.cfg.Resident())
 	r.cfg.Loop.Go(func() { err = s.Check() }, func() {
 		if r.checking = false; err != nil {
 			r.Touch(nil)
+		} else if s.Untidy() {
+			r.tidy()
 		}
 	})
 }

@@ -62,6 +62,9 @@ type spillFile struct {
 	size        int // that it takes of memory
 }
 
+// spillSize counts whole pages, and one for the inode.
+func spillSize(data []byte) int { return (page.Count(int64(len(data))) + 1) * page.Size }
+
 func (f spillFile) path(dir string) string {
 	return path.Join(dir, fmt.Sprintf("%016x-%016x-%016x", uint64(f.last.Term.Epoch), f.last.Term.Index, f.last.Seq))
 }
@@ -169,7 +172,7 @@ func (r *Replica) spill() {
 	}
 	file := spillFile{after: r.Held(), last: r.lastPosition()}
 	var small []spillFile // that this one replaces
-	if n := len(r.files); n > 0 && r.files[n-1].size < smallSpill && r.files[n-1].last == file.after {
+	if n := len(r.files); n > 0 && !r.resuming && r.files[n-1].size < smallSpill && r.files[n-1].last == file.after {
 		small = slices.Clone(r.files[n-1:])
 		file.after = slices.MaxFunc([]store.Position{small[0].after, r.stamp.Position}, store.Position.Compare)
 	}
@@ -182,7 +185,7 @@ func (r *Replica) spill() {
 	var err error
 	r.cfg.Loop.Go(func() {
 		data := wire.Append([]byte{spillFormat}, s)
-		file.size = (page.Count(int64(len(data))) + 1) * page.Size
+		file.size = spillSize(data)
 		if err = r.cfg.Spills.FS.MkdirAll(r.cfg.SpillDir); err == nil {
 			err = vfs.WriteFile(r.cfg.Spills.FS, file.path(r.cfg.SpillDir), data)
 		}
@@ -211,7 +214,7 @@ func (r *Replica) unspill() {
 	if n < 0 {
 		n = len(r.files)
 	}
-	if r.spilling || r.closing != nil || n == 0 {
+	if r.spilling || r.resuming || r.closing != nil || n == 0 {
 		return
 	}
 	synced := r.files[:n]
@@ -244,25 +247,30 @@ func (r *Replica) endSpilling() {
 }
 
 // readSpills returns the writes that an earlier daemon spilled, and that a store at the given position lacks. It blocks.
-func readSpills(files vfs.FS, dir string, at store.Position) (changes []change, _ error) {
+func readSpills(files vfs.FS, dir string, at store.Position) (changes []change, found []spillFile, _ error) {
 	names, err := files.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != "" }) { // left by vfs.WriteFile
+	for _, name := range names {
+		if path.Ext(name) != "" { // left by vfs.WriteFile
+			_ = files.Remove(path.Join(dir, name))
+			continue
+		}
 		data, err := vfs.ReadFile(files, path.Join(dir, name))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		var s spill
-		if len(data) == 0 || data[0] != spillFormat || wire.Decode(data[1:], &s) != nil || s.After.Compare(at) > 0 {
-			return nil, fmt.Errorf("%w: the writes in %s cannot be read, or do not follow on from the store's", store.ErrDamaged, path.Join(dir, name))
+		if len(data) == 0 || data[0] != spillFormat || wire.Decode(data[1:], &s) != nil || s.After.Compare(at) > 0 || len(s.Writes) == 0 {
+			return nil, nil, fmt.Errorf("%w: the writes in %s cannot be read, or do not follow on from the store's", store.ErrDamaged, path.Join(dir, name))
 		}
+		found = append(found, spillFile{s.After, s.Writes[len(s.Writes)-1].Position, spillSize(data)})
 		for _, w := range s.Writes {
 			if w.Position.Compare(at) > 0 {
 				at, changes = w.Position, append(changes, change{blocks: w.Blocks, position: &w.Position, opening: w.Opening})
 			}
 		}
 	}
-	return changes, nil
+	return changes, found, nil
 }

@@ -53,6 +53,7 @@ type Writer struct {
 	synced   store.Position // here
 	writes   []write        // not yet acknowledged, oldest first
 	conns    []*peerConn
+	excused  []store.RotError // that some peer has been sent as rotten
 	sessions uint64
 	listing  *listing
 	late     *loop.Alarm // for when a write has waited spillAfter

@@ -29,6 +29,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // ErrLost is why the daemon of a node that has been declared lost stops.
@@ -119,6 +120,7 @@ type Agent struct {
 	searches        map[uint64]*search
 	copies, tidying replica.Throttle
 	spills          replica.Spills
+	diskRoom        store.Room
 	failureDetector failureDetector
 	nameSync        nameSync
 	muster          muster
@@ -160,7 +162,7 @@ func Open(cfg Config) (*Agent, error) {
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
 		Changed: a.changed,
 	})
-	if err := cfg.FS.MkdirAll(a.desktopsDir()); err != nil {
+	if err := vfs.EnsureDir(cfg.FS, a.desktopsDir()); err != nil {
 		return nil, err
 	}
 	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {

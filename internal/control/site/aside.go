@@ -65,7 +65,7 @@ type asides struct {
 func openAsides(a *Agent) (s *asides, err error) {
 	s = &asides{Agent: a}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.work)
-	if err := a.cfg.FS.MkdirAll(s.dir()); err != nil {
+	if err := vfs.EnsureDir(a.cfg.FS, s.dir()); err != nil {
 		return nil, err
 	}
 	s.kept, err = s.scan(nil)

@@ -96,6 +96,28 @@ func (e *task) assign() {
 	})
 	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
-		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure})
+		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty()})
 	}
+}
+
+// certainty judges the replicas that have been read.
+func (e *task) certainty() ledger.Certainty {
+	rec := e.record
+	var listed, spoiled int
+	for _, m := range rec.Replicas {
+		p, read := e.failover.positions[e.ledger.Member(m.Node)]
+		switch {
+		case read && e.ledger.Member(m.Node) == m:
+			listed++
+		case !read || m.Incarnation == 0 || p.Compare(rec.Floor) < 0:
+			spoiled++
+		}
+	}
+	switch {
+	case listed >= len(rec.Replicas)-1 && listed > 0 || rec.Floor == store.Position{}: // the second has acknowledged no write
+		return ledger.Sure
+	case listed == 0 && spoiled < 2:
+		return ledger.Trusting
+	}
+	return ledger.Doubtful
 }

@@ -163,6 +163,7 @@ const spaceSteps = 16
 // ReportSpace tells the agent how full its file system is. It tells the ledger if that is news.
 func (a *Agent) ReportSpace(space ledger.Space) {
 	a.space = space
+	a.diskRoom.Set(space.Free, space.Floor())
 	known := a.ledger.Nodes[a.cfg.Self.Node].Space
 	if change := space.Free - known.Free; a.Current() && !a.reporting && (space.Size != known.Size || space.Short() != known.Short() || max(change, -change) > known.Free/spaceSteps) {
 		a.reporting = true

@@ -60,7 +60,7 @@ type Shelf struct {
 // OpenShelf finds the copies in its folder. It removes none until it is run.
 func OpenShelf(cfg Config) (*Shelf, error) {
 	s := &Shelf{cfg: cfg, untidy: make(chan struct{}, 1), replans: make(chan struct{}, 1), slots: map[string]*slot{}}
-	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
+	if err := vfs.EnsureDir(vfs.OS, cfg.Dir); err != nil {
 		return nil, err
 	}
 	folders, err := vfs.OS.List(cfg.Dir)

@@ -86,7 +86,7 @@ func (h *handle) awaited() bool { return h.waiters.Load() > 0 }
 // OpenLibrary opens the layers in dir, which it creates if need be and which must have
 // no other user. It only reads the shared folders, and prefers a copy in dir to theirs.
 func OpenLibrary(dir string, shared ...string) (*Library, error) {
-	if err := vfs.OS.MkdirAll(dir); err != nil {
+	if err := vfs.EnsureDir(vfs.OS, dir); err != nil {
 		return nil, err
 	}
 	abandoned, err := fs.Glob(os.DirFS(dir), importPrefix+"*")

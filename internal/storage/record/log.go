@@ -43,6 +43,7 @@ type Log struct {
 	size   int64 // the end of the zeros after them
 
 	smallRun int64 // bytes made durable by small syncs since the last large one
+	resumed  bool  // and not synced since
 	refusal  error // why the log may not change
 }
 
@@ -68,6 +69,9 @@ func (l *Log) Append(head []byte, body ...[]byte) error {
 
 // Sync makes all records durable. It costs nothing if they already are.
 func (l *Log) Sync() error {
+	if l.resumed && l.refusal == nil {
+		return l.fail(l.settle())
+	}
 	if l.refusal != nil || l.synced == l.end {
 		return l.refusal
 	}
@@ -121,7 +125,11 @@ func (l *Log) Seal(summary []byte) error {
 	if err := l.Append(summary, binary.LittleEndian.AppendUint64(nil, uint64(l.end))); err != nil {
 		return err
 	}
-	if err := l.trimAndSync(); err != nil {
+	finish := l.trimAndSync
+	if l.resumed {
+		finish = l.settle
+	}
+	if err := finish(); err != nil {
 		return l.fail(err)
 	}
 	l.refusal = errSealed

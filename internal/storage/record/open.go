@@ -14,6 +14,15 @@ import (
 // records to visit in order. It drops a torn tail, and fails with ErrDamaged if
 // a synced head is bad or missing. Once it returns, all that it visited is durable.
 func Open(fs vfs.FS, path string, visit func(Record) error) (*Log, error) {
+	return openAndRecover(fs, path, visit, false)
+}
+
+// Resume is Open, but leaves it to the first Sync to make what it visited durable, unless it has had to drop a torn tail.
+func Resume(fs vfs.FS, path string, visit func(Record) error) (*Log, error) {
+	return openAndRecover(fs, path, visit, true)
+}
+
+func openAndRecover(fs vfs.FS, path string, visit func(Record) error, lazily bool) (*Log, error) {
 	l, watermark, err := open(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return Create(fs, path)
@@ -23,6 +32,9 @@ func Open(fs vfs.FS, path string, visit func(Record) error) (*Log, error) {
 	}
 	if err = l.replay(watermark, visit); err == nil {
 		err = l.recover(visit)
+	}
+	if l.resumed = err == nil && lazily && l.endsInZeros(); err == nil && !l.resumed {
+		err = l.settle()
 	}
 	return l.opened(err)
 }
@@ -106,13 +118,12 @@ func (l *Log) replay(watermark int64, visit func(Record) error) error {
 	return nil
 }
 
-// recover visits the whole records past the watermark, drops what follows them,
-// and syncs. It syncs the folder too, since an earlier Create may not have.
+// recover visits the whole records past the watermark.
 func (l *Log) recover(visit func(Record) error) error {
 	for {
 		r, err := l.rewriteNext()
 		if errors.Is(err, ErrDamaged) {
-			break
+			return nil
 		}
 		if err != nil {
 			return err
@@ -122,6 +133,19 @@ func (l *Log) recover(visit func(Record) error) error {
 		}
 		l.end = r.End
 	}
+}
+
+func (l *Log) endsInZeros() bool {
+	if l.size-l.end > 2*maxRunway {
+		return false
+	}
+	tail := make([]byte, l.size-l.end)
+	return readAt(l.file, tail, l.end) == nil && !slices.ContainsFunc(tail, func(b byte) bool { return b != 0 })
+}
+
+// settle drops what follows the records, and syncs. It syncs the folder too, since an earlier Create may not have.
+func (l *Log) settle() error {
+	l.resumed = false
 	if err := l.trimAndSync(); err != nil {
 		return err
 	}

@@ -21,6 +21,14 @@ type Block struct {
 	Data   []byte
 }
 
+// Rotten returns a block that stands for one whose content is not to be had. Reading it gives a *RotError.
+func Rotten(rot RotError) Block {
+	return Block{Number: rot.Number, Hash: rot.Hash, Data: []byte(rottenData)}
+}
+
+// rottenData is no page's encoding, since that begins with a page's length.
+const rottenData = "\x00rotten"
+
 // maxPacked is the longest encoding that saves enough to be worth decoding on every read.
 const maxPacked = page.Size * 7 / 8
 

@@ -16,23 +16,32 @@ import (
 // Open opens the store in dir, or creates it, with room for the given number of
 // pages. All that the store then shows is durable. A store may be open only once
 // at a time.
-func Open(fs vfs.FS, dir string, pages int) (*Store, error) { return open(fs, dir, pages, true) }
+func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
+	return open(fs, dir, pages, true, record.Open)
+}
+
+// Resume is Open, except that what the store shows may be durable only after its first Sync.
+func Resume(fs vfs.FS, dir string, pages int) (*Store, error) {
+	return open(fs, dir, pages, true, record.Resume)
+}
 
 // Reopen is Open for a store that has existed, so that one which is missing is damaged.
-func Reopen(fs vfs.FS, dir string, pages int) (*Store, error) { return open(fs, dir, pages, false) }
+func Reopen(fs vfs.FS, dir string, pages int) (*Store, error) {
+	return open(fs, dir, pages, false, record.Open)
+}
 
-func open(fs vfs.FS, dir string, pages int, create bool) (*Store, error) {
+func open(fs vfs.FS, dir string, pages int, create bool, newest opener) (*Store, error) {
 	if pages < 0 || pages > hashtree.MaxPages {
 		return nil, fmt.Errorf("open store %s: cannot hold %d pages; the limit is %d", dir, pages, hashtree.MaxPages)
 	}
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages), staged: map[page.Number]stagedBlock{}}
-	if err := s.load(create); err != nil {
+	if err := s.load(create, newest); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Store) load(create bool) error {
+func (s *Store) load(create bool, newest opener) error {
 	found, err := listSegments(s.fs, s.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -43,11 +52,14 @@ func (s *Store) load(create bool) error {
 		}
 		found = []span{{firstSegment, firstSegment}}
 	}
-	covered, err := s.loadSegments(found, record.Open)
+	covered, err := s.loadSegments(found, newest)
+	if err == nil && len(covered) > 0 {
+		err = s.Sync()
+	}
 	if err != nil {
 		return err
 	}
-	// What a rewrite has left can go, now that opening the newest log has synced the folder.
+	// What a rewrite has left can go, now that the newest log has synced the folder.
 	err = s.fs.RemoveAll(filepath.Join(s.dir, draftName))
 	for _, old := range covered {
 		err = errors.Join(err, s.fs.Remove(old.path(s.dir)))

@@ -192,7 +192,7 @@ func (e entry) block(data []byte) (Block, error) {
 	if e.staged != nil {
 		return *e.staged, nil
 	}
-	if record.Checksum(data) != e.checksum {
+	if record.Checksum(data) != e.checksum || string(data) == rottenData {
 		return Block{}, &RotError{Number: e.number, Hash: e.hash}
 	}
 	return Block{Number: e.number, Hash: e.hash, Data: data}, nil

@@ -26,14 +26,21 @@ type rewrite struct {
 	draft   *segment
 	todo    []page.Number
 	summary head
+	taken   int64 // of the room
+	dropped bool
 }
 
 func (w *rewrite) holds(e extent) bool {
 	return slices.ContainsFunc(w.run, func(seg *segment) bool { return seg.serial == e.file })
 }
 
-func (s *Store) startRewrite(run []*segment) (err error) {
-	w := &rewrite{run: run, draft: s.newSegment(span{run[0].first, run[len(run)-1].last})}
+func (s *Store) startRewrite(run []*segment, taken int64) (err error) {
+	w := &rewrite{run: run, taken: taken, draft: s.newSegment(span{run[0].first, run[len(run)-1].last})}
+	defer func() {
+		if err != nil {
+			s.room.giveBack(w.taken, false)
+		}
+	}()
 	for _, seg := range run {
 		h, err := seg.summary()
 		if errors.Is(err, record.ErrUnreadable) || errors.Is(err, ErrDamaged) {
@@ -59,7 +66,7 @@ func (s *Store) startRewrite(run []*segment) (err error) {
 		return err
 	}
 	if w.draft.Log, err = record.Create(s.fs, filepath.Join(s.dir, draftName)); err != nil {
-		return err
+		return s.dropIfFull(w, err)
 	}
 	s.adopt(w.draft)
 	s.setRewrite(w)
@@ -99,7 +106,13 @@ func (s *Store) setRewrite(w *rewrite) {
 func (s *Store) continueRewrite() error {
 	w := s.rewrite
 	before := w.draft.Size()
-	defer func() { s.bytes.Add(w.draft.Size() - before) }()
+	defer func() {
+		if w.dropped {
+			s.bytes.Add(-before)
+		} else {
+			s.bytes.Add(w.draft.Size() - before)
+		}
+	}()
 	if len(w.todo) == 0 {
 		return s.finishRewrite(w)
 	}
@@ -125,7 +138,7 @@ func (s *Store) continueRewrite() error {
 		return nil
 	}
 	// Syncing as it goes leaves the disk little to flush when an Append needs it.
-	return errors.Join(w.draft.Append(nil, data...), w.draft.Sync())
+	return s.dropIfFull(w, errors.Join(w.draft.Append(nil, data...), w.draft.Sync()))
 }
 
 func (s *Store) finishRewrite(w *rewrite) error {
@@ -137,7 +150,7 @@ func (s *Store) finishRewrite(w *rewrite) error {
 	w.summary.needs = s.newest().last
 	s.mu.RUnlock()
 	if err := w.draft.Seal(w.summary.encode()); err != nil {
-		return err
+		return s.dropIfFull(w, err)
 	}
 	if err := s.fs.Rename(filepath.Join(s.dir, draftName), w.draft.path(s.dir)); err != nil {
 		return err
@@ -146,6 +159,7 @@ func (s *Store) finishRewrite(w *rewrite) error {
 		return err
 	}
 	s.repoint(w)
+	defer s.room.giveBack(w.taken, false)
 
 	s.files.Lock()
 	for _, old := range w.run {

@@ -28,6 +28,9 @@ type Store struct {
 	sizes sizes
 	bytes atomic.Int64 // the sum of the files' sizes
 
+	room    *Room
+	thrifty atomic.Bool
+
 	// The locks are taken in this order.
 
 	tidying sync.Mutex // held by Tidy
@@ -164,6 +167,10 @@ func (s *Store) Close() error {
 	for _, l := range []sync.Locker{&s.tidying, &s.writing, &s.files, &s.mu} {
 		l.Lock()
 		defer l.Unlock()
+	}
+	if s.rewrite != nil {
+		s.room.giveBack(s.rewrite.taken, false)
+		s.rewrite = nil
 	}
 	var err error
 	for _, seg := range s.open {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -13,6 +15,9 @@ const (
 	// needs up to one more segment, an eighth of the live data, before it frees any.
 	garbageFifths = 2
 	segmentPart   = 8
+
+	// While space is short, a thrifty store keeps only this part of its live data as garbage.
+	thriftyPart = 16
 
 	// A segment with less than this part of a segment's size alive is merged with a neighbour that is rewritten.
 	smallPart = 4
@@ -35,7 +40,8 @@ var defaultSizes = sizes{slack: 512 << 10, minSegment: 4 << 20, maxSegment: 64 <
 // be called after writing, and again while it reports more: the store then stays within about
 // 1.5 times its live data. Segments in which nothing was replaced are left alone, unless they are
 // small. Tidy changes nothing that readers can see, and a rotten block stays rotten.
-// One that it cannot read gives a *RotError, at no harm to the store. The rewrite goes on once that block has been appended again.
+// A rewrite that does not fit in the store's Room is left for a later call.
+// One block that it cannot read gives a *RotError, at no harm to the store. The rewrite goes on once that block has been appended again.
 func (s *Store) Tidy() (more bool, err error) {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
@@ -48,11 +54,10 @@ func (s *Store) Tidy() (more bool, err error) {
 	case s.rewrite != nil:
 		err = s.continueRewrite()
 	case u.wasteful:
-		if run := s.chooseRun(u.segmentSize); len(run) == 0 {
-			err = s.startSegment()
-		} else {
-			err = s.startRewrite(run)
-		}
+		err = s.compact(u.segmentSize)
+	}
+	if errors.Is(err, errNoRoom) {
+		return false, nil
 	}
 	if _, rot := errors.AsType[*RotError](err); rot {
 		return false, err
@@ -61,6 +66,22 @@ func (s *Store) Tidy() (more bool, err error) {
 		return false, s.refuse(err)
 	}
 	return s.Untidy(), nil
+}
+
+// compact begins the best rewrite that there is room for.
+func (s *Store) compact(segmentSize int64) error {
+	for most := int64(math.MaxInt64); ; {
+		run, live, found := s.chooseRun(segmentSize, most)
+		switch {
+		case !found:
+			return errNoRoom
+		case len(run) == 0:
+			return s.startSegment()
+		case s.room.take(live):
+			return s.startRewrite(run, live)
+		}
+		most = live * 3 / 4
+	}
 }
 
 // refuse makes err the answer to every later change, unless it is nil or there is one. It returns that answer.
@@ -97,9 +118,14 @@ func (s *Store) usage() (u usage) {
 	for _, w := range s.weights {
 		live, garbage = live+w.live, garbage+w.garbage
 	}
-	u.segmentSize = min(max(live/segmentPart, s.sizes.minSegment), s.sizes.maxSegment)
+	largest, short := s.room.state()
+	u.segmentSize = min(max(min(live/segmentPart, cmp.Or(largest, live)), s.sizes.minSegment), s.sizes.maxSegment)
+	kept := live * garbageFifths / 5
+	if short && s.thrifty.Load() {
+		kept = live / thriftyPart
+	}
 	u.full = s.newest().used >= u.segmentSize || s.newest().unreadable.Load()
-	u.wasteful = s.rewrite != nil || garbage > live*garbageFifths/5+s.sizes.slack
+	u.wasteful = s.rewrite != nil || garbage > kept+s.sizes.slack
 	u.overgrown = garbage > live+2*s.sizes.maxSegment
 	return u
 }
@@ -123,25 +149,29 @@ func (s *Store) weights(yield func(int, weight) bool) {
 
 // chooseRun returns the segment that frees the most for what it costs to copy, with those
 // of its neighbours that are cheap to take along. It returns none if that is the newest.
-func (s *Store) chooseRun(segmentSize int64) []*segment {
+// It copies at most so many live bytes. If that is a limit, it passes over segments that would free next to nothing.
+func (s *Store) chooseRun(segmentSize, most int64) (run []*segment, live int64, found bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	best, bestGain := 0, 0.0
+	best, bestGain := -1, 0.0
 	weights := make([]weight, len(s.segments))
 	for i, w := range s.weights {
 		weights[i] = w
+		if w.live > most || most < math.MaxInt64 && w.garbage < s.sizes.slack {
+			continue
+		}
 		if gain := float64(w.garbage) / float64(w.live+int64(s.sizes.step)); gain > bestGain {
 			best, bestGain = i, gain
 		}
 	}
 	sealed := len(s.segments) - 1
-	if best == sealed {
-		return nil
+	if best < 0 || best == sealed {
+		return nil, 0, best == sealed
 	}
 	total := weights[best].live
 	take := func(i int) bool {
 		w := weights[i]
-		cheap := w.live == 0 || (w.live < segmentSize/smallPart || w.live <= w.garbage) && total+w.live <= segmentSize
+		cheap := w.live == 0 || (w.live < segmentSize/smallPart || w.live <= w.garbage) && total+w.live <= min(segmentSize, most)
 		if cheap {
 			total += w.live
 		}
@@ -154,7 +184,7 @@ func (s *Store) chooseRun(segmentSize int64) []*segment {
 	for to < sealed && take(to) {
 		to++
 	}
-	return slices.Clone(s.segments[from:to])
+	return slices.Clone(s.segments[from:to]), total, true
 }
 
 // startSegment seals the newest segment first, so that only the last can ever have a torn tail.

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
+	play(t, func(s stage) {
+		host := s.node("a/1")
+		host.slowDisk(never)
+		s.keepsWriting(soon)
+		for range 2 {
+			host.crashDaemon().heal()
+			s.run(recovery)
+			s.keepsWriting(time.Second)
+		}
+		s.neverRebooted()
+	})
+}
+
+func TestARottenBlockHoldsUpNoWriteToAnother(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+		s.stormy = true
+		host, lagging := s.node("a/1"), s.node("a/3").crashDaemon()
+		before := s.d.disk[0][0]
+		s.until("a block is on two nodes only", time.Minute, func() bool {
+			return s.d.disk[0][0] != before && len(s.d.disk[0]) == 1 && len(s.d.disk[0][0].content.Data) > 0
+		})
+		s.d.idle = true
+		s.run(soon)
+		require.True(s, host.rot(s.d, 0))
+		away := s.node("a/2").crashDaemon()
+		lagging.heal()
+		s.until("the ledger hears of the block", 4*soon, func() bool { return s.d.record.Rotten() })
+
+		var answered bool
+		same, err := host.daemon.agent.Replica(s.d.name).Store().Get(blocks[1:2])
+		require.NoError(s, err)
+		host.daemon.agent.Write(s.d.name, s.d.record.Epoch, same, false, func(err error) { answered = err == nil })
+		s.until("a write to another block is acknowledged", soon, func() bool { return answered })
+		_, err = s.node("a/3").daemon.agent.Replica(s.d.name).Store().Get(blocks[:1])
+		require.ErrorAs(s, err, new(*store.RotError))
+
+		away.heal()
+		s.rest()
+		s.run(time.Second)
+		for _, n := range s.site("a") {
+			_, err = n.daemon.agent.Replica(s.d.name).Store().Get(blocks)
+			require.NoError(s, err)
+		}
+		s.neverRebooted()
+	})
+}
+
+func TestAFailoverSaysWhenItMayHaveLostWrites(t *testing.T) {
+	recorded := func(s stage, action string) bool {
+		return slices.ContainsFunc(s.node("a/3").daemon.agent.State().Events.Others, func(e ledger.Event) bool { return e.Action == action })
+	}
+	for name, c := range map[string]struct {
+		crashed, emptied []cluster.Node
+		trusted, doubted bool
+	}{
+		"one empty disk":                 {emptied: []cluster.Node{"a/1"}},
+		"a power cut":                    {crashed: []cluster.Node{"a/1", "a/2", "a/3"}, trusted: true},
+		"two disks that may be old":      {crashed: []cluster.Node{"a/1", "a/2"}, doubted: true},
+		"a power cut that emptied a few": {crashed: []cluster.Node{"a/3"}, emptied: []cluster.Node{"a/1", "a/2"}, doubted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.stormy, s.d.idle = true, true
+				s.run(time.Second)
+				for _, name := range c.crashed {
+					s.node(name).crash()
+				}
+				for _, name := range c.emptied {
+					s.node(name).crashOnto(memfs.New())
+				}
+				s.rest()
+				require.Equal(s, c.trusted, recorded(s, "disk.trusted"))
+				require.Equal(s, c.doubted, recorded(s, "disk.doubted"))
+				require.Equal(s, c.doubted, !s.d.record.Doubted.IsZero())
+			})
+		})
+	}
+}
