@@ -11,7 +11,7 @@ import (
 var doubts = map[ledger.Doubt]string{
 	ledger.Damaged:  "are damaged, and may be the best that is left",
 	ledger.Unlisted: "its ledger does not list",
-	ledger.Twin:     "ran here by mistake, or were about to, while other sites had their desktops",
+	ledger.Stale:    "have moved, in changes that its ledger has lost",
 	ledger.Later:    "may be later than the disks that their desktops went on from",
 	ledger.Namesake: "belong to earlier desktops of these names",
 }
@@ -33,9 +33,9 @@ func (s *server) asideAlarms() []string {
 	return found.sentences()
 }
 
-// realOne names a copy's desktop, and for a twin's also the site at which the real one was last seen.
+// realOne names a copy's desktop, and for a stale one also the site at which the real one was last seen.
 func realOne(state *ledger.State, c ledger.Aside) string {
-	if d := state.Desktop(c.Name); c.Doubt == ledger.Twin && d.Spec.ID == c.ID && d.Presence == ledger.Away {
+	if d := state.Desktop(c.Name); c.Doubt == ledger.Stale && d.Spec.ID == c.ID && d.Presence == ledger.Away {
 		return fmt.Sprintf("%s (at %s)", c.Name, d.Site)
 	}
 	return c.Name

@@ -25,7 +25,7 @@ const (
 
 // claimFolders makes sure that data_dir and run_dir are this node's, before anything in them is changed. It holds run_dir until release is called.
 func (n *node) claimFolders() (release func(), err error) {
-	self := fmt.Sprintf("node %s of cluster %s", n.cfg.Name, n.identity.Trust().Fingerprint())
+	self := n.owner()
 	data, run := n.cfg.DataDir, n.cfg.RunDir
 	if err := errors.Join(vfs.EnsureDir(vfs.OS, data), vfs.EnsureDir(vfs.OS, run)); err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (n *node) claimFolders() (release func(), err error) {
 		err = fmt.Errorf("lock %s, which another daemon may be using; each node needs a run_dir of its own: %w", run, err)
 	} else if err = n.checkOwners(self); err == nil {
 		for _, dir := range []string{data, run} {
-			if err := writeOwner(dir, self); err != nil { // a full disk must not keep the daemon from starting
+			if err := writeOwner(filepath.Join(dir, ownerFile), self); err != nil { // a full disk must not keep the daemon from starting
 				n.log.Warn("cannot mark a folder as this node's", "error", err)
 			}
 		}
@@ -51,10 +51,14 @@ func (n *node) claimFolders() (release func(), err error) {
 	return nil, err
 }
 
+func (n *node) owner() string {
+	return fmt.Sprintf("node %s of cluster %s", n.cfg.Name, n.identity.Trust().Fingerprint())
+}
+
 func (n *node) checkOwners(self string) error {
 	const advice = "give this node its own folder, or an empty one; 'driftdesk node export' can save the disks in that one"
 	data, run := n.cfg.DataDir, n.cfg.RunDir
-	switch owner := readOwner(data); {
+	switch owner := readOwner(filepath.Join(data, ownerFile)); {
 	case owner == "" && hasEntries(data, "desktops"):
 		if site.LedgerLeavesOut(vfs.OS, data, n.cfg.Name) {
 			return fmt.Errorf("%s is another node's data folder, since its ledger does not have %s: %s", data, n.cfg.Name, advice)
@@ -62,7 +66,7 @@ func (n *node) checkOwners(self string) error {
 	case owner != "" && owner != self:
 		return fmt.Errorf("%s is the data folder of %s, and this is %s: %s", data, owner, self, advice)
 	}
-	if owner := readOwner(run); owner != "" && owner != self && (hasEntries(run, "guests") || hasEntries(run, "qemu")) {
+	if owner := readOwner(filepath.Join(run, ownerFile)); owner != "" && owner != self && (hasEntries(run, "guests") || hasEntries(run, "qemu")) {
 		return fmt.Errorf("%s holds the desktops of %s, and this is %s: give each node a run_dir of its own, or reboot if that node is gone", run, owner, self)
 	}
 	return nil
@@ -78,34 +82,33 @@ func ownerText(owner string) string {
 	return fmt.Sprintf("%s\n%08x\n", owner, record.Checksum([]byte(owner)))
 }
 
-// readOwner returns nothing for a folder that has no sound mark.
-func readOwner(dir string) string {
-	text, _ := os.ReadFile(filepath.Join(dir, ownerFile))
+// readOwner returns nothing unless the file is a sound mark.
+func readOwner(path string) string {
+	text, _ := os.ReadFile(path)
 	if owner, _, _ := strings.Cut(string(text), "\n"); string(text) == ownerText(owner) {
 		return owner
 	}
 	return ""
 }
 
-func writeOwner(dir, owner string) error {
-	if readOwner(dir) == owner {
+func writeOwner(path, owner string) error {
+	if readOwner(path) == owner {
 		return nil
 	}
-	return vfs.WriteFile(vfs.OS, filepath.Join(dir, ownerFile), []byte(ownerText(owner)))
+	return vfs.WriteFile(vfs.OS, path, []byte(ownerText(owner)))
 }
 
-// hasServed reports whether this node may ever have had a ledger.
+// hasServed reports whether this node may ever have had a ledger. An earlier node of the machine may have left its own mark.
 func (n *node) hasServed() bool {
-	_, err := os.Stat(filepath.Join(n.cfg.Identity, servedFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	path := filepath.Join(n.cfg.Identity, servedFile)
+	_, err := os.Stat(path)
+	owner := readOwner(path)
+	return owner == n.owner() || owner == "" && !errors.Is(err, fs.ErrNotExist)
 }
 
 // markServed blocks.
 func (n *node) markServed() {
-	if n.hasServed() {
-		return
-	}
-	if err := vfs.WriteFile(vfs.OS, filepath.Join(n.cfg.Identity, servedFile), []byte("This node has had a ledger, and so never starts an empty one by itself.\n")); err != nil {
+	if err := writeOwner(filepath.Join(n.cfg.Identity, servedFile), n.owner()); err != nil {
 		n.log.Error("cannot record that this node has served", "error", err)
 	}
 }

@@ -13,7 +13,7 @@ type Doubt string
 const (
 	Damaged  Doubt = "damaged"  // and may yet be the best that is left
 	Unlisted Doubt = "unlisted" // the ledger has no record of giving it up
-	Twin     Doubt = "twin"     // its desktop had moved on, in entries that the ledger had lost
+	Stale    Doubt = "stale"    // its desktop has moved, in entries that the ledger has lost
 	Later    Doubt = "later"    // a checkpoint from before its desktop went back to another disk
 	Namesake Doubt = "namesake" // its name has gone to another desktop
 )
@@ -81,7 +81,7 @@ func (s *State) Doubts(node cluster.Node, name, id string) Doubt {
 	erasing := slices.Contains(e.Nodes, node)
 	switch {
 	case d.Spec.ID == id && slices.Contains(d.Stale, node):
-		return Twin
+		return Stale
 	case s.Ended(name, id), d.Spec.ID == id && (erasing || slices.Contains(d.Former, node)):
 		return ""
 	case erasing && s.Version < GuardedSince && len(s.LostSites) == 0: // no orphan, and its desktop's erasure could not reach it aside

@@ -56,7 +56,7 @@ type Desktop struct {
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
 
-	// Stale are those of Former whose copies were a stale twin's, and may hold writes that no other has. The slice is replaced, never changed.
+	// Stale are those of Former whose copies the ledger had lost track of, and may hold writes that no other has. The slice is replaced, never changed.
 	Stale []cluster.Node `cbor:",omitempty"`
 
 	// Host alone writes to the replicas, in Term. It runs a Resident, and keeps

@@ -92,7 +92,7 @@ func TestAStaleTwinGivesWayAndWhatWasDoneToItReachesNobody(t *testing.T) {
 			e, _ := f.Erasure(name, id)
 			require.Empty(t, e.Sites)
 			if order != "erased" {
-				require.Equal(t, Twin, f.Doubts("a/1", name, id))
+				require.Equal(t, Stale, f.Doubts("a/1", name, id))
 			}
 		})
 	}

@@ -199,9 +199,13 @@ func (s *asides) drop(c asideCopy, ended bool) error {
 	return cmp.Or(s.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.cfg.FS.SyncDir(s.dir()))
 }
 
+func (s *asides) holds(e ledger.Erasure) bool {
+	return slices.ContainsFunc(s.kept, func(c asideCopy) bool { return c.Name == e.Name && c.ID == e.ID })
+}
+
 // holdsUp reports whether this node must yet drop a copy of a desktop, or tell the ledger of it, before it may answer for an erasure.
 func (s *asides) holdsUp(e ledger.Erasure) bool {
-	held := slices.ContainsFunc(s.kept, func(c asideCopy) bool { return c.Name == e.Name && c.ID == e.ID })
+	held := s.holds(e)
 	listed := slices.Contains(s.ledger.KeepingAside(e.Name, e.ID), s.cfg.Self.Node)
 	if held && s.ledger.Ended(e.Name, e.ID) || held != listed && s.ledger.Version >= ledger.GuardedSince {
 		s.alarm.In(0)

@@ -148,7 +148,7 @@ func (d *desktop) syncCheckpoint() {
 		d.shelveCheckpoint()
 	case rec.Presence == ledger.Resident && k.kept != nil:
 		k.kept = nil
-		d.withCheckpoints(d.cfg.FS.RemoveAll, func(error) {})
+		d.withCheckpoints(d.removeDurably, func(error) {})
 	case rec.Presence == ledger.Resident && k.wanted != nil && k.wanted.Epoch < rec.Epoch:
 		k.wanted, k.mark = nil, nil
 	case rec.Presence == ledger.Away && k.mark != nil:

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"path"
 	"strconv"
 
@@ -34,4 +35,9 @@ func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (_ *store.Store, whole boo
 	}
 	s, whole, err := store.Salvage(fs, path.Join(dir, "disk"), page.Count(diskBytes))
 	return s, whole && len(folders) == 0, err
+}
+
+// removeDurably removes the checkpoints of a desktop that has arrived. One that a power cut brought back would be taken for the better copy.
+func (a *Agent) removeDurably(dir string) error {
+	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(path.Dir(dir)))
 }

@@ -38,6 +38,7 @@ type desktop struct {
 	diskBytes int64  // the DiskBytes that it was opened with
 	unlisted  bool   // the ledger has been told that it is damaged
 	label     *Label // that its folder has been given
+	age
 
 	host
 	boot
@@ -82,6 +83,7 @@ func (d *desktop) reconcile() {
 		d.syncMachine()
 		d.syncReplica()
 		d.syncLabel()
+		d.syncAge()
 		d.syncCheckpoint()
 		d.syncWriter()
 		d.syncBoot()
@@ -240,15 +242,21 @@ func (a *Agent) sweep() {
 		if a.joined == 0 {
 			return
 		}
-		if a.swept = err == nil; err != nil {
-			a.cfg.Loop.After(retryRemoval, a.sweep)
-		}
+		again := err != nil
+		a.swept = a.swept || !again
 		for _, folder := range folders {
 			name, id := SplitFolder(folder)
 			dir := path.Join(a.desktopsDir(), folder)
 			if d := a.desktops[name]; name != "" && !a.removing[dir] && (d == nil || d.replica == nil || d.replicaID != id) {
-				a.remove(a.ledger.Desktop(name), dir, a.ledger.Doubts(a.cfg.Self.Node, name, id))
+				if doubt := a.ledger.Doubts(a.cfg.Self.Node, name, id); doubt == "" && a.ledger.Directory.Review.Round != 0 && !a.ledger.Ended(name, id) {
+					again = true // the record may prove to be older than the folder
+				} else {
+					a.remove(a.ledger.Desktop(name), dir, doubt)
+				}
 			}
+		}
+		if again {
+			a.cfg.Loop.After(retryRemoval, a.sweep)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -152,6 +153,9 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	if wanted { // again, since a restore
 		confirm()
 		return
+	}
+	if s.asides.holds(e) {
+		e.Layer = page.Absent // which that copy needs, whether or not it has a label to say so
 	}
 	var err error
 	s.removing[dir] = true

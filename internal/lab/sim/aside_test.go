@@ -3,6 +3,7 @@ package sim
 import (
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,18 +14,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
-
-// powerCut switches a site off, changes each of its nodes, and switches it on again.
-func (s stage) powerCut(at cluster.Site, change func(*node)) {
-	s.stormy = true
-	for _, n := range s.site(at) {
-		n.crash()
-	}
-	for _, n := range s.site(at) {
-		change(n)
-	}
-	s.heal()
-}
 
 func (s stage) staysBereft(at cluster.Site) {
 	s.staysStopped(soon)
@@ -166,5 +155,41 @@ func TestARestoredSiteDoesNotRunADesktopThatHasLeft(t *testing.T) {
 		require.NotEmpty(s, s.node("a/1").aside(s.d))
 		s.tour("a")
 		s.neverRebooted()
+	})
+}
+
+func TestADesktopBootsFromDisksThatAreNewerThanEveryLedger(t *testing.T) {
+	play(t, func(s stage) {
+		restore := s.ledgersGoBack("a")
+		s.tour("a/2", "a/3", "a/1")
+		s.keepsWriting(time.Second)
+		restore()
+		s.failsOver("a")
+		s.keepsWriting(time.Second)
+	})
+}
+
+func TestADiskThatArrivedAfterEveryLedgerIsNotTakenForAStandby(t *testing.T) {
+	playOn(t, withStandbys, 2**plays, func(s stage) {
+		s.tour("b")
+		s.run(soon)
+		if s.chance(0.5) { // or for one that was given up
+			s.command("a", ledger.Discard{Name: s.d.name, Term: s.record("a/1").Term})
+			s.run(time.Second)
+		}
+		restore := s.ledgersGoBack("a")
+		s.tour("a")
+		s.keepsWriting(time.Second)
+		s.d.idle, s.doubtful = true, true
+		s.run(soon)
+		restore()
+		s.staysStopped(soon)
+		require.NoError(s, s.savedOn(s.node("a/1"), s.d))
+		require.Equal(s, ledger.Nowhere, s.record("b/1").Site)
+
+		s.d.deleted = true
+		s.command("b", ledger.Recover{Sighting: s.record("b/1").Sighting(), Recovery: ledger.Recovery{Discard: true, Standbys: []cluster.Site{"a"}}})
+		s.until("the erasure reaches the copy", 2*soon, func() bool { return !s.node("a/1").holds(s.d) })
+		s.run(soon)
 	})
 }

@@ -45,6 +45,10 @@ func chaos(w *world) {
 			w.net.weather = fair
 		}
 	}
+	if w.chance(0.15) {
+		w.rest()
+		w.mixUpFolders(w.anySite())
+	}
 	w.finish()
 }
 

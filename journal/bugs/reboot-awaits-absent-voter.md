@@ -1,0 +1,21 @@
+# One voter reboots while another is down, and the site stops
+
+**Found by** the review of cf2d4c0.
+
+**How it showed.** With two of three voters up, the ledger has no quorum until the third returns or an operator runs `site recover`. So it is after a power cut from which one voter does not return.
+
+**Cause.** Rule L3: a node that has rebooted may have an old disk, so it hears from both other voters before it votes.
+
+**Status** open. No fix keeps both "No lost write" with one old disk and this case. Take A, which has rebooted, B, and C, which is silent.
+In one history A's disk is current. In the other, A and C committed an entry while B was cut off, and A's disk then went back. A and B hold the same bytes in both, so whatever goes on in the first loses the entry in the second.
+
+| What was considered | Why not |
+|---|---|
+| A mark that the peers hold | B would have to hold it before the commit, and then no entry commits while B is away |
+| A mark beside the keys | A restored machine has old keys too, and each commit would sync two volumes |
+| Trust a whole log after a reboot | It loses entries in silence in the second history |
+| Take the vote from a node that has been silent for `failover_after` | It frees this case once C has been down for that long, but no power cut. And the site would then stop where it now goes on: A dies, and C comes back from a mere partition |
+
+A site of four or more gives a dead voter's place to another node, after which a reboot costs nothing.
+
+**Test.** `TestASiteGoesOnWhenAVoterRebootsWhileAnotherIsDown`, expected to fail.
