@@ -55,9 +55,22 @@ type EraseAside struct{ Name, ID string }
 
 func (EraseAside) needs() int { return GuardedSince }
 
-func (c EraseAside) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c EraseAside) apply(t *txn) error {
 	t.eraseAside(c.Name, c.ID)
-	return nil
+	return t.edit(c.Name, func(d *Desktop) error {
+		d.remember(c.ID)
+		return nil
+	})
+}
+
+// keptBuried bounds the record of a name that is used again and again. A folder that is older than them all is set aside.
+const keptBuried = 256
+
+// remember notes that an earlier desktop of the name has been erased.
+func (d *Desktop) remember(id string) {
+	if id != "" && id != d.Spec.ID && !slices.Contains(d.Buried, id) {
+		d.Buried = keepLast(append(slices.Clip(d.Buried), id), keptBuried)
+	}
 }
 
 // eraseAside follows the news that a desktop has ended for good.
@@ -71,7 +84,14 @@ func (t *txn) eraseAside(name, id string) {
 func (s *State) Ended(name, id string) bool {
 	d := s.Desktop(name)
 	e, _ := s.Erasure(name, id)
-	return d.Spec.ID == id && d.Presence == Deleted || e.Deleted || e.Ended
+	return d.Spec.ID == id && d.Presence == Deleted || d.Spec.ID != id && slices.Contains(d.Buried, id) || e.Deleted || e.Ended
+}
+
+// MustEraseAside reports whether the news that a desktop has ended is yet to be recorded by EraseAside.
+func (s *State) MustEraseAside(name, id string) bool {
+	e, _ := s.Erasure(name, id)
+	d := s.Desktop(name)
+	return s.Guarded() && (d.Spec.ID != id && !slices.Contains(d.Buried, id) || !e.Ended && len(s.KeepingAside(name, id)) > 0)
 }
 
 // Doubts returns why a node must not delete its copy of a desktop, which the ledger does not want there, or nothing if it may (D7).
@@ -83,6 +103,8 @@ func (s *State) Doubts(node cluster.Node, name, id string) Doubt {
 	case d.Spec.ID == id && slices.Contains(d.Stale, node):
 		return Stale
 	case s.Ended(name, id), d.Spec.ID == id && (erasing || slices.Contains(d.Former, node)):
+		return ""
+	case d.Spec.ID == id && d.Purged != 0 && d.Highest < d.Purged+epochLead/2: // which emptied Former, and no entry has been lost since
 		return ""
 	case erasing && s.Version < GuardedSince && len(s.LostSites) == 0: // no orphan, and its desktop's erasure could not reach it aside
 		return ""

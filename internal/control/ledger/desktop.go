@@ -77,6 +77,9 @@ type Desktop struct {
 	// Former are the other nodes that have held the disk since Purged. The slice is replaced, never changed.
 	Former []cluster.Node `cbor:",omitempty"`
 
+	// Buried are the IDs of the name's earlier desktops that are known to have been erased, for a node that returns to an old folder. The slice is replaced, never changed.
+	Buried []string `cbor:",omitempty"`
+
 	// Purged is the epoch of the desktop's latest deletion that this site has acted on. No copy from before it is kept as a standby.
 	Purged cluster.Epoch `cbor:",omitempty"`
 

@@ -107,7 +107,7 @@ func (c Grant) apply(t *txn) error {
 
 // become forgets the earlier desktop of this name, but not what its epochs need.
 func (d *Desktop) become(spec Spec) {
-	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Owed: d.Owed, Unlistings: d.Unlistings}
+	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Owed: d.Owed, Unlistings: d.Unlistings, Buried: d.Buried}
 }
 
 // SetPower is an operator's start or stop of a desktop.

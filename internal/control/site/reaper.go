@@ -184,7 +184,7 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 		return // the standby is the real desktop's
 	} else if !s.ledger.Heeded(p.Sighting) {
 		proposeOnce(s.Agent, ledger.Purge(p), nil)
-	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); p.Deleted && !e.Ended && len(s.ledger.KeepingAside(p.Name, p.ID)) > 0 {
+	} else if e, _ := s.ledger.Erasure(p.Name, p.ID); p.Deleted && s.ledger.MustEraseAside(p.Name, p.ID) {
 		proposeOnce(s.Agent, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
 	} else if len(e.Nodes) == 0 {
 		s.Send(from, Purged(p))

@@ -193,3 +193,26 @@ func TestADiskThatArrivedAfterEveryLedgerIsNotTakenForAStandby(t *testing.T) {
 		s.run(soon)
 	})
 }
+
+func TestAnOldFolderLosesWhatHasBeenErasedSince(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.tour("b")
+		s.run(soon)
+		backups := s.backups()
+		away := s.cut("a", "", bothWays) // so that it may hear of the name's next desktop first
+		s.stormy = true
+		s.d.remove()
+		s.run(soon)
+		s.create(s.d.name, "b")
+		s.run(soon)
+		away.heal()
+		s.rest()
+		s.stormy = true
+		for _, n := range []*node{s.node("a/2"), s.node("b/2")} {
+			n.crashOnto(backups[n]).heal()
+		}
+		s.rest()
+		s.run(soon)
+		require.False(s, s.node("a/2").holds(s.d) || s.node("b/2").holds(s.d))
+	})
+}

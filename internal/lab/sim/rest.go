@@ -188,7 +188,7 @@ func (w *world) litter() error {
 		}
 		var want []string
 		for _, d := range w.desktops {
-			if aside := n.aside(d); len(aside) > 0 && !n.rolledBack && !w.doubtful {
+			if aside := n.aside(d); len(aside) > 0 && !w.doubtful {
 				return fmt.Errorf("%s has set %v aside", n, aside)
 			}
 			if d.exists() && slices.Contains(d.record.Copies(), n.name) {
