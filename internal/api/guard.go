@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -134,6 +136,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 			_ = refusals.Write(w, r, err)
 			return
 		}
+		s.tellRemovals(w, r)
 		ctx := r.Context()
 		if c.Role == "" {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(userRequestWithin)) // both protocols support it
@@ -148,6 +151,16 @@ func (s *server) guard(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
 	})
+}
+
+// tellRemovals lets a client learn which nodes' keys it must no longer show its token to.
+func (s *server) tellRemovals(w http.ResponseWriter, r *http.Request) {
+	known, err := strconv.Atoi(r.Header.Get(client.RemovalsHeader))
+	if view := s.Members.View(); err == nil && known < len(view.Removals) {
+		for _, signed := range view.ProofsOfRemoval() {
+			w.Header().Add(client.RemovalsHeader, base64.StdEncoding.EncodeToString(signed))
+		}
+	}
 }
 
 func admit(trust *pki.Trust, r *http.Request) (caller, error) {

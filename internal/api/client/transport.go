@@ -50,6 +50,7 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
+	removals  *removals                    // nil in a node, which has the roster
 	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
 	scouts    sync.Map                     // by address, a channel that is closed when some call has a connection to it, or has failed
 	narrowed  sync.Map                     // by node, the Transport that talks to it alone
@@ -91,6 +92,13 @@ func (t *Transport) Close() {
 	for _, narrow := range t.narrowed.Range {
 		narrow.(*Transport).Close()
 	}
+}
+
+// shunRemoved makes the Transport learn which nodes have been removed, and refuse them.
+func (t *Transport) shunRemoved() *Transport {
+	t.removals = loadRemovals(t.authority)
+	t.tls.VerifyConnection = func(state tls.ConnectionState) error { return t.removals.refuse(pki.Peer(state)) }
+	return t
 }
 
 // only returns a Transport with connections of its own, to nothing but the holder of one node's keys.
@@ -203,8 +211,15 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 		}))
 		attempt.URL.Host, attempt.Host, attempt.Body = address, address, body
 		attempt.Header.Set("Authorization", "Bearer "+r.token)
+		removals := r.transport.removals
+		if removals != nil {
+			removals.ask(attempt.Header)
+		}
 		response, err := r.transport.roundTrip(attempt)
 		if err == nil {
+			if removals != nil && removals.hear(response.Header) {
+				r.transport.Close()
+			}
 			if response.Header.Get(TryAnotherHeader) != "" {
 				r.transport.rankLast(address)
 			}

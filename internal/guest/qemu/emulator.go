@@ -83,7 +83,7 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 	if err != nil {
 		return nil, err
 	}
-	e := &emulator{cmd: exec.Command(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
+	e := &emulator{cmd: confined(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

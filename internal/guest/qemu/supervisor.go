@@ -44,6 +44,8 @@ type supervisor struct {
 func Main() error {
 	if qemu := os.Getenv(backstopVariable); qemu != "" {
 		return backstop(qemu)
+	} else if command := os.Getenv(confineVariable); command != "" {
+		return confine(command)
 	}
 	var s spec
 	listener, err := process.Inherit(Command, &s)

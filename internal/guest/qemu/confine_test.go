@@ -1,0 +1,32 @@
+//go:build external
+
+package qemu
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	landlock "github.com/landlock-lsm/go-landlock/landlock/syscall"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAConfinedProgramReadsOnlyItsOwnFolder(t *testing.T) {
+	if _, err := landlock.LandlockGetABIVersion(); err != nil {
+		t.Skip("the kernel has no Landlock: ", err)
+	}
+	own, keys := t.TempDir(), t.TempDir()
+	read := func(dir string) (string, error) {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "file"), []byte("content"), 0o600))
+		cat := confined("cat", filepath.Join(dir, "file"))
+		cat.Dir = own
+		output, err := cat.CombinedOutput()
+		return string(output), err
+	}
+	output, err := read(own)
+	require.NoError(t, err, output)
+	require.Equal(t, "content", output)
+	output, err = read(keys)
+	require.Error(t, err)
+	require.NotContains(t, output, "content")
+}
