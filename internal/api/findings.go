@@ -66,7 +66,10 @@ func (f findings) addLoss(r risks, state *ledger.State, d *ledger.Desktop, l los
 		risk("these keep their hosts, and may lose acknowledged writes, if the silent nodes took them over meanwhile")
 	case whole:
 		f.add("these lose their memory, and boot on another node with every acknowledged write", d.Name)
+	case held >= len(d.Replicas)-1:
+		risk("these lose their memory, and may lose acknowledged writes only if one of the disks that are left has gone back or is damaged")
 	default:
+		r.add("last writes", d.Spec.ID)
 		risk("these lose their memory, and may lose acknowledged writes")
 	}
 }

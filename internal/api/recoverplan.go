@@ -97,7 +97,8 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 		}
 	}
 	p.say("the ledger goes on from the newest copy on %s (desktops at this site: %d)", enumerate(r.Survivors), residents)
-	p.say("changes that only %s recorded are lost: desktops that were lately created or moved here may be forgotten, and deleted ones may return", silent)
+	p.say("%schanges that only %s recorded are lost: desktops that were lately created or moved here may be forgotten, and deleted ones may return",
+		either(r.LockOut, "", "if one of those copies has gone back, "), silent)
 	if r.LockOut {
 		p.say("%s are declared lost, for good; switch them off first, since if they are only cut off they go on running their desktops", silent)
 	} else {

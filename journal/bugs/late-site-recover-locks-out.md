@@ -10,4 +10,4 @@
 
 **Cost.** `--yes` surveys twice, which takes a second more. A machine that hangs with its port open must be switched off first.
 
-**Test.** `TestASurveyThatStoodStillBeginsAgain` and `TestRecoverAfterAPowerCutWaitsForASlowSurvivor` in the simulation, `TestSiteRecoverLocksOutNoSurvivorThatIsSlow`, and `TestALeaveEndsWithItsFailover`.
+**Test.** `TestASurveyThatStoodStillBeginsAgain`, `TestRecoveriesAtRandomAfterAPowerCutLoseNothing` and `TestRecoverAfterAPowerCutWaitsForASlowSurvivor` in the simulation, `TestSiteRecoverLocksOutNoSurvivorThatIsSlow`, and `TestALeaveEndsWithItsFailover`.

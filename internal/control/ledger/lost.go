@@ -124,7 +124,7 @@ func (t *txn) failMove(d *Desktop, lost cluster.Site) {
 }
 
 // EndDoubt closes an attempt towards a lost site (R6). Unless the sighting shows that the desktop has moved on,
-// it is its proposer's word that no other site has one that does, and that each answered with the given View.
+// it is its proposer's word that no other site has a later one, and that each answered with the given View.
 type EndDoubt struct {
 	Name  string
 	Epoch cluster.Epoch
@@ -149,6 +149,10 @@ func (c EndDoubt) apply(t *txn) error {
 			return ErrStale
 		}
 		t.resume(d)
+		if c.Seen.Epoch > a.Epoch { // it ran on from there, and may have left checkpoints
+			t.rewind(d)
+		}
+		d.discontinue(ActionSiteLost)
 		t.failMove(d, lost)
 		return nil
 	})

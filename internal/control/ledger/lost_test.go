@@ -23,6 +23,7 @@ func TestHearsayOfALossEndsNoDoubtAboutACutover(t *testing.T) {
 	require.ErrorIs(t, f.try(doubt), ErrStale, "the sites answered with another view")
 	doubt.View = f.Directory.View
 	f.do(doubt)
+	require.True(t, f.Desktop("ann").Discontinued(&Seen{Revision: 1000}), "its disk may have been open at the lost site")
 	require.Nil(t, f.Desktop("ann").Attempt)
 }
 

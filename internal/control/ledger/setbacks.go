@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -33,12 +34,20 @@ func (t *txn) rewind(d *Desktop) {
 	if !t.Guarded() {
 		return
 	}
+	d.discontinue("site.recover")
 	d.Rewound = max(d.Rewound+1, d.Highest)
 	for _, site := range d.Standbys {
 		if !t.LostSites[site] {
 			d.tell(site)
 		}
 	}
+}
+
+// discontinue ends the orders and the open disks of those who saw the desktop before, even in entries that were lost.
+func (d *Desktop) discontinue(action string) {
+	marks := map[aspect]mark{}
+	maps.Copy(marks, d.Marks)
+	marks[aspectDeletion], d.Marks = mark{Revision: d.Revision() + epochLead, Action: action}, marks
 }
 
 // Rewind marks the residents that nodes which are being locked out could have written by themselves. It goes with Restart.

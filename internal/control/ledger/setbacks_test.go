@@ -84,6 +84,7 @@ func TestADesktopIsMarkedOnlyIfItMayHaveGoneBack(t *testing.T) {
 		f.create("ann")
 		f.Rewind(Restart{Silent: silent, LockOut: len(silent) > 1}, time.Time{})
 		require.Equal(t, len(silent) > 1, f.Desktop("ann").Sighting().Rewound != 0)
+		require.Equal(t, len(silent) > 1, f.Desktop("ann").Discontinued(&Seen{Revision: 1000}), "a disk that was opened in entries that are lost")
 	}
 }
 

@@ -17,6 +17,7 @@ type doubt struct {
 	view   uint64 // of the directory; a change begins the question again
 	search uint64
 	silent []cluster.Site
+	latest ledger.Sighting
 	synced map[cluster.Site]clock.Time // since when the name sync is known to have heard from each
 }
 
@@ -34,7 +35,7 @@ func (e *task) canvass() {
 		e.sendSite(site, e.turn, Locate{Search: q.search, Seeker: e.cfg.Self.Node, Name: e.name})
 	}
 	if len(q.silent) == 0 {
-		e.propose(ledger.EndDoubt{Name: e.name, Epoch: e.record.Attempt.Epoch, View: q.view})
+		e.propose(ledger.EndDoubt{Name: e.name, Epoch: e.record.Attempt.Epoch, View: q.view, Seen: q.latest})
 	}
 }
 
@@ -42,6 +43,9 @@ func (e *task) canvassed(by cluster.Site, l Located) {
 	q, a := &e.settlement.doubt, e.record.Attempt
 	if !e.ledger.Stranded(e.record) || l.Search != q.search || q.search == 0 {
 		return
+	}
+	if l.Epoch > q.latest.Epoch {
+		q.latest = l.Sighting
 	}
 	// A site in protocol version 2 sends no view. Its part in the name sync says as much, once all its nodes' ledgers are that new.
 	settled := l.View == q.view && !l.Unsettled || l.View == 0 && q.synced[by] != 0 && e.now().Sub(q.synced[by]) > 2*consensus.Lease

@@ -69,7 +69,7 @@ func TestASurveyThatStoodStillBeginsAgain(t *testing.T) {
 			require.Nil(s, plan, "nodes that are up would be locked out")
 			ended = true
 		})
-		s.run(s.between(0, 900*time.Millisecond))
+		s.run(pick(s.world, s.between(0, 900*time.Millisecond), 950*time.Millisecond, 950*time.Millisecond)) // mostly just before its last step
 		pause := s.node("a/1").pauseDaemon()
 		for _, f := range down {
 			f.heal()
