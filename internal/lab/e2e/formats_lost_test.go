@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
@@ -44,6 +45,7 @@ func openLost(t *testing.T, file string) {
 	w.api = w.at("north/1")
 	d := w.desktop("alice")
 	d.checkpointed(south, time.Time{})
+	w.eventually(func(c *assert.CollectT) { assert.Zero(c, shell.run("desktop", "recover", "alice").code) }) // north may be the last to start
 	require.Regexp(t, "alice +running +south/", shell.must("desktop", "recover", "alice", "--yes"))
 	require.Equal(t, "ann", d.show().GetUser())
 	_, content := storedDisk()
