@@ -142,7 +142,7 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 			s.awaitCopies(ctx, node, drains[i])
 		}
 		if drains[i].GetTarget() == string(s.self.Site()) && drains[i].GetDesktops() == 0 {
-			drains[i].Cautions = append(drains[i].Cautions, s.lastCopies(ctx)...)
+			s.weighLastCopies(ctx, drains[i])
 		}
 		if drains[i].GetDone() && drains[i].GetRemoving() {
 			err = cmp.Or(err, s.awaitLayers(ctx, cluster.Node(drains[i].GetTarget()), drains[i]))

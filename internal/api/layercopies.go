@@ -26,6 +26,12 @@ func (s *server) holdings(ctx context.Context, nodes []cluster.Node) map[cluster
 	return held
 }
 
+// upNodes returns those of this site's nodes that are likely to answer.
+func (s *server) upNodes() (nodes []cluster.Node) {
+	s.Site.Read(func(state *ledger.State) { _, nodes = state.Rollout() })
+	return nodes
+}
+
 func (s *server) layersOf(ctx context.Context, node cluster.Node) (*apiv1.ListLayersResponse, error) {
 	return atNode(ctx, s, node, peer.ListLayers, &apiv1.ListLayersRequest{ThisNode: true})
 }
@@ -91,14 +97,20 @@ func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
 	return alarms
 }
 
-// lastCopies says what would be lost if this site, which has no desktops left, were removed.
-func (s *server) lastCopies(ctx context.Context) []string {
+// weighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
+// The drain is not done while a desktop that may have left it has a layer on only one node of its new site.
+func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 	others := without(s.sites(), []string{string(s.self.Site())})
+	ours := slices.Concat(slices.Collect(maps.Values(s.holdings(ctx, s.upNodes())))...)
 	listed, held, silent := map[string]bool{}, map[string]bool{}, map[cluster.Site]bool{}
 	for i, r := range gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
 	}) {
 		silent[others[i]] = r.err != nil
+		if images := thinlyHeld(r.value, ours); len(images) > 0 {
+			drain.Done = false
+			drain.Obstacles = append(drain.Obstacles, fmt.Sprintf("only one node of site %s has yet got the layers of %s, which its desktops use", others[i], enumerate(images)))
+		}
 		for _, use := range r.value.GetUses() {
 			key := strings.Join(use.GetImage().GetLayers(), " ")
 			listed[key] = listed[key] || use.GetNamed()
@@ -123,5 +135,20 @@ func (s *server) lastCopies(ctx context.Context) []string {
 			}
 		}
 	})
-	return found.sentences()
+	drain.Cautions = append(drain.Cautions, found.sentences()...)
+}
+
+// thinlyHeld returns the images under another site's desktops that have one of the given layers on only one of its nodes.
+func thinlyHeld(there *apiv1.ListLayersResponse, ours []string) (images []string) {
+	thin := func(name string) bool {
+		having := slices.DeleteFunc(slices.Clone(there.GetHoldings()), func(h *apiv1.ListLayersResponse_Holding) bool { return !slices.Contains(h.GetLayers(), name) })
+		return len(having) == 1 && len(there.GetHoldings()) > 1 && slices.Contains(ours, name)
+	}
+	for _, use := range there.GetUses() {
+		if use.GetDesktops() > 0 && slices.ContainsFunc(use.GetImage().GetLayers(), thin) {
+			images = append(images, use.GetImage().GetName())
+		}
+	}
+	slices.Sort(images)
+	return images
 }

@@ -136,6 +136,10 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 		return nil, invalid("the checkpoint's root: %.200s", err.Error())
 	}
 	d, err := s.decide(ctx, lost, false, func() (ledger.Recover, error) {
+		if layers := s.Site.Record(lost.GetName()).Spec.Layers; !s.Maintainer.Holds(layers) && len(s.missingImages(ctx, []*apiv1.Image{{Layers: texts(layers)}}, nil)) > 0 {
+			return ledger.Recover{}, errorf(connect.CodeFailedPrecondition, "desktop %s could not boot, since no node that answers has all the layers under its disk: "+
+				"start a node that has them, or import the same disk again as an image", lost.GetName())
+		}
 		adopt, guarded := ledger.Adopt{Sighting: sightingOf(lost)}, false
 		s.Site.Do(func() { adopt, guarded = s.Site.Agent.Adoption(adopt.Sighting), s.Site.Agent.State().Guarded() })
 		if c.GetEpoch() < lost.GetDeletedEpoch() && !guarded {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,23 @@ type Recovery struct {
 	Standbys   []cluster.Site `cbor:",omitempty"` // the other sites that hold one
 	Discard    bool           `cbor:",omitempty"` // erases the desktop instead
 	KeepFor    time.Duration  `cbor:",omitempty"` // if it comes back deleted
+}
+
+// A Revival is the latest recovery of a desktop at this site, in Epoch, and the checkpoint that it used.
+type Revival struct {
+	Epoch     cluster.Epoch
+	Root      page.Hash
+	FromEpoch cluster.Epoch
+	At        time.Time
+}
+
+// PassedOver reports whether a checkpoint is from before the desktop's recovery, done or under way, and later than the one that is used.
+func (d *Desktop) PassedOver(c Checkpoint) bool {
+	r := d.Revival
+	if next := d.Recovery; next != nil && !next.Discard {
+		r = Revival{c.Epoch + 1, next.Checkpoint.Root, next.Checkpoint.Epoch, next.Checkpoint.At}
+	}
+	return c.Epoch < r.Epoch && c.Root != r.Root && cmp.Or(cmp.Compare(c.Epoch, r.FromEpoch), c.At.Compare(r.At)) > 0
 }
 
 // Adopt makes its proposer the keeper of an orphaned standby, so that it can put its checkpoint back. The sighting is the latest of the desktop.
@@ -159,7 +177,9 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	}
 	t.Revoked.enforce(&d.Access)
 	d.Presence, d.Site, d.Floor, d.Stopped, d.Overlap = Resident, t.Site, r.Floor, was.Stopped, 0
-	d.renew(t.Index)
+	if d.renew(t.Index); t.Guarded() {
+		d.Revival = Revival{d.Epoch, was.Root, was.Epoch, was.At}
+	}
 	d.Marks = map[aspect]mark{aspectDeletion: {Revision: uint64(d.Epoch), Action: "desktop.recover"}} // above any that the lost site gave
 	d.Outage = Stall{Ended: was.At, Rebooted: true, Cause: "its site was lost, and its disk went back to " + was.At.UTC().Format(time.RFC3339)}
 	if t.seat(d, d.Host.Node, d.Replicas) != nil {

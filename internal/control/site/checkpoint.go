@@ -199,15 +199,8 @@ func (d *desktop) loadCheckpoint() {
 	k, fs := &d.checkpoints, d.cfg.FS
 	var kept *manifest
 	var serial int
-	d.withCheckpoints(func(dir string) error {
-		folders, err := fs.List(dir)
-		for _, folder := range folders {
-			if n, _ := strconv.Atoi(folder); n > serial {
-				if m, err := readManifest(fs, path.Join(dir, folder)); err == nil {
-					kept, serial = m, n
-				}
-			}
-		}
+	d.withCheckpoints(func(dir string) (err error) {
+		kept, serial, err = latestManifest(fs, dir)
 		return err
 	}, func(err error) {
 		if k.loaded, k.kept, k.serial = true, kept, serial; kept != nil {
@@ -216,6 +209,19 @@ func (d *desktop) loadCheckpoint() {
 			d.log.Error("cannot read the standby's checkpoint", "error", err)
 		}
 	})
+}
+
+// latestManifest blocks. It returns nil if the folder has none that is whole.
+func latestManifest(fs vfs.FS, dir string) (kept *manifest, serial int, _ error) {
+	folders, err := fs.List(dir)
+	for _, folder := range folders {
+		if n, _ := strconv.Atoi(folder); n > serial {
+			if m, err := readManifest(fs, path.Join(dir, folder)); err == nil {
+				kept, serial = m, n
+			}
+		}
+	}
+	return kept, serial, err
 }
 
 func readManifest(fs vfs.FS, dir string) (*manifest, error) {

@@ -207,6 +207,9 @@ func (a *Agent) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
 	var err error
 	a.removing[dir] = true
 	a.cfg.Loop.Go(func() {
+		if doubt == "" && a.holdsLater(rec, dir) {
+			doubt = ledger.Later
+		}
 		if doubt == "" {
 			err = a.removeFolder(dir)
 		} else {

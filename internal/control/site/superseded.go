@@ -14,6 +14,9 @@ func (d *desktop) rewound() cluster.Epoch {
 	if k.wanted != nil {
 		mark = max(mark, k.wanted.Rewound)
 	}
+	if k.kept != nil && d.record.PassedOver(k.kept.Checkpoint) { // this node was away
+		mark = max(mark, d.record.Revival.Epoch)
+	}
 	if k.kept == nil || mark <= k.kept.Checkpoint.Rewound {
 		return 0
 	}
@@ -59,4 +62,13 @@ func (d *desktop) shelveCheckpoint() {
 			d.reconcile()
 		})
 	})
+}
+
+// holdsLater reports whether a desktop's folder has a checkpoint that its recovery passed over, as on a node that was down. It blocks.
+func (a *Agent) holdsLater(rec *ledger.Desktop, dir string) bool {
+	if path.Base(dir) != Folder(rec.Name, rec.Spec.ID) || rec.Recovery == nil && rec.Revival.Epoch == 0 {
+		return false
+	}
+	m, _, _ := latestManifest(a.cfg.FS, path.Join(dir, "checkpoints"))
+	return m != nil && rec.PassedOver(m.Checkpoint) && m.Checkpoint.Rewound < max(rec.Revival.Epoch, m.Checkpoint.Epoch+1) // or it has been shelved
 }

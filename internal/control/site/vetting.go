@@ -18,6 +18,9 @@ import (
 const (
 	vetPatience = 500 * time.Millisecond
 
+	// comingFor is how long a request for a cutover shows that the desktop is alive.
+	comingFor = 5 * time.Second
+
 	// retryBorrowing follows a failure, which may have come after most of a disk was copied.
 	retryBorrowing = 10 * time.Second
 )
@@ -183,7 +186,8 @@ func (v *vetting) judge() bool {
 	if state.Nodes[leaving].Health == ledger.Up && !state.Failing(leaving) {
 		return false
 	}
-	return best != nil && own.Layers || state.LockedOut(leaving) || state.Removing(leaving)
+	coming := v.asked.epoch != 0 && v.now().Sub(v.asked.since) < comingFor // so it is not lost, and its move waits for a third replica
+	return best != nil && own.Layers || coming || state.LockedOut(leaving) || state.Removing(leaving)
 }
 
 // best returns the latest checkpoint that any node has, and the nodes that have its disk.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -71,4 +72,40 @@ func TestARefusedImportLeavesNoCopyOfTheDisk(t *testing.T) {
 	w.must("site", "drain", "north")
 	w.fails(refused, "desktop", "import", "alice", filepath.Join(w.dir, "same.raw"), "--site", "north", "--memory", "1MiB", "--workload", "off")
 	w.heldAt(layer, south)
+}
+
+func TestADesktopIsNotRecoveredWithoutItsLayers(t *testing.T) {
+	w := onLoopback(t)
+	alice := w.stranded("alice")
+	w.hit(w.KillDaemon, w.Nodes(south)...)
+	wake := w.hit(w.KillDaemon, w.Nodes(north)...)
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, os.RemoveAll(filepath.Join(w.nodes[node].DataDir, "layers")))
+	}
+	wake()
+	w.alarm(north, "images have no whole copy")
+	w.must("site", "declare-lost", "south", "--yes")
+	got := w.on(desk).run("desktop", "recover", "alice", "--yes")
+	require.Contains(t, got.stdout+got.stderr, "has all the layers under its disk")
+	w.imports(west, "again", baseImage(baseKey))
+	w.must("desktop", "recover", "alice", "--yes")
+	alice.open(alice.want).compare()
+}
+
+func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
+	w := onLoopback(t)
+	layer := w.imports(north, "own", noise(mib))
+	w.must("desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	var blocks []string
+	for _, node := range w.others("south/1") { // where the layer's part would go
+		blocks = append(blocks, w.layerFile(node, layer)+".partial")
+		require.NoError(t, os.Mkdir(blocks[len(blocks)-1], 0o700))
+	}
+	move(w.desktop("alice"), "south/1")
+	w.waitsFor("only one node of site south.*own", "site", "drain", "north")
+	for _, block := range blocks {
+		require.NoError(t, os.Remove(block))
+	}
+	require.Contains(t, w.must("site", "drain", "north"), "north is empty")
+	require.Greater(t, len(w.holders(layer)), len(w.Nodes(north))+1)
 }

@@ -212,3 +212,46 @@ func TestAStandbyIsWholeAgainAfterFaultsInItsRepair(t *testing.T) {
 		d.recovers()
 	})
 }
+
+func TestASilentReplicaThatMayHaveTheOnlyCheckpointKeepsItsPlaceUntilTheDesktopComes(t *testing.T) {
+	playOn(t, config{sites: []int{3, 4}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
+		s.stormy = true
+		s.command("b", ledger.Keep{Sighting: s.d.record.Sighting(), Spec: s.d.spec()})
+		s.run(time.Second)
+		keeper, silent := s.record("b/1").Host.Node, s.record("b/1").Replicas[2]
+		s.node(silent.Node).crash()
+		s.run(s.failoverAfter + soon)
+		require.Contains(s, s.record(keeper).Replicas, silent)
+
+		host := s.node("a/1").daemon
+		host.post(func() {
+			host.agent.Send(keeper, handoff.Prepare{ID: handoff.ID{Desktop: s.d.name, Epoch: s.d.record.Epoch + 1}, DesktopID: s.d.id})
+		})
+		s.until("the spare has its place", soon, func() bool { return !slices.Contains(s.record(keeper).Replicas, silent) })
+		s.command("b", ledger.Discard{Name: s.d.name, Term: s.record(keeper).Term})
+	})
+}
+
+func TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside(t *testing.T) {
+	for _, nodes := range []int{3, 4} {
+		playOn(t, withSpares(nodes), *plays, func(s stage) {
+			d := newDisaster(s)
+			rec, missed := s.record("a/1"), lose[site.Checkpoint](s)
+			keeper := s.node(rec.Host.Node)
+			agent := keeper.daemon.agent
+			keeper.daemon.post(func() {
+				agent.KeepCheckpoint(rec.Name, rec.Term, s.d.record.Checkpoint(agent.Replica(rec.Name).Tree().Root(), wall(s.now)))
+			})
+			s.run(time.Second)
+			missed.stop()
+			d.strike()
+			away := keeper.crash()
+			s.run(soon)
+			d.recoverAt("a")
+			d.recovered()
+			away.heal()
+			s.until("the node has set its checkpoint aside", restWithin, func() bool { return keeper.serving() && len(keeper.daemon.agent.Aside()) == 1 })
+			s.d.remove()
+		})
+	}
+}

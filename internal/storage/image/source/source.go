@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strings"
+	"syscall"
 
 	"github.com/lima-vm/go-qcow2reader/image/qcow2"
 	"golang.org/x/sys/unix"
@@ -37,6 +39,7 @@ const (
 type Source struct {
 	file    *os.File
 	opened  os.FileInfo
+	written string // by then, if it is a device
 	disk    disk
 	changes []string
 	doubt   string
@@ -53,8 +56,11 @@ type disk interface {
 // Open opens a disk file or a block device.
 // It refuses a file that is truncated, needs another file, is in use, or has a format that it cannot read.
 func Open(path string, format Format) (*Source, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block the open
-	if err != nil {
+	// A pipe must not block the open. O_EXCL claims a block device, and means nothing for a file.
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_EXCL, 0)
+	if errors.Is(err, unix.EBUSY) {
+		return nil, fmt.Errorf("%s is mounted or otherwise in use: release it first, or import a snapshot of it", path)
+	} else if err != nil {
 		return nil, err
 	}
 	s := &Source{file: file}
@@ -76,7 +82,7 @@ func (s *Source) open(format Format) (err error) {
 	if !s.opened.Mode().IsRegular() && !device {
 		return errors.New("an image must be a regular file or a block device")
 	}
-	if writtenByQEMU(s.file) {
+	if s.written = deviceWrites(s.file, s.opened); writtenByQEMU(s.file) {
 		return errors.New("QEMU has it open for writing: shut that virtual machine down first")
 	}
 	size, err := s.file.Seek(0, io.SeekEnd)
@@ -108,6 +114,22 @@ func writtenByQEMU(file *os.File) bool {
 	const writePermission = 101 // the byte that is locked
 	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: writePermission, Len: 1}
 	return unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
+// deviceWrites returns the kernel's counts of the sectors that were written to a block device and discarded from it, or else nothing.
+// A write through another of its names, or by a driver, changes no time that Stat shows.
+func deviceWrites(file *os.File, info os.FileInfo) string {
+	if info.Mode().Type() != os.ModeDevice {
+		return ""
+	}
+	_ = file.Sync() // so that what waits in the cache is counted
+	const written, discarded = 6, 13
+	device := info.Sys().(*syscall.Stat_t).Rdev
+	stat, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	if fields := strings.Fields(string(stat)); len(fields) > discarded {
+		return fields[written] + " " + fields[discarded]
+	}
+	return ""
 }
 
 // Changes says how the disk that is imported differs from the file, in a sentence for each way.
@@ -143,7 +165,7 @@ func (s *Source) Extents() iter.Seq2[Extent, error] {
 // checkUnchanged finds a file that was being downloaded, or used, while it was read.
 func (s *Source) checkUnchanged() error {
 	now, err := s.file.Stat()
-	if err == nil && (now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime())) {
+	if err == nil && (now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) || deviceWrites(s.file, now) != s.written) {
 		return errors.New("the file changed while it was read: import it once nothing writes to it")
 	}
 	return err
