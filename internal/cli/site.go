@@ -83,7 +83,7 @@ func newDeclareLostCommand() *cobra.Command {
 
 This cannot be undone, and can lose desktops. Without --yes, it only says what would happen.
 For a site, it lists every desktop that another site knows to be there.
-A site that does not answer hears of it from the others. If one of its cutovers waits for the lost site, run this again.`,
+A site that does not answer hears of it from the others, and desktops in doubt stay paused until then.`,
 		Example: `  driftdesk site declare-lost harbor/n3
   driftdesk site declare-lost harbor --yes`,
 		Args: takes("SITE or NODE"),
