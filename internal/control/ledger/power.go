@@ -64,7 +64,9 @@ func (t *txn) power(d *Desktop, on bool) error {
 	case !on || d.Recovering():
 		return nil
 	case t.CanRun(d.Host.Node, d.Spec):
-		return t.seat(d, d.Host.Node, d.Replicas)
+		if err := t.seat(d, d.Host.Node, d.Replicas); err == nil || t.Version < GuardedSince || !t.startElsewhere(d) {
+			return err
+		}
 	case len(t.Able(d.Spec)) == 0:
 		return t.errCannotRun(d.Host.Node, d.Spec)
 	case !slices.ContainsFunc(t.Able(d.Spec), func(n cluster.Node) bool { return t.CanBoot(n, d) }):
@@ -72,6 +74,19 @@ func (t *txn) power(d *Desktop, on bool) error {
 	}
 	d.Crowded = true
 	return nil
+}
+
+// startElsewhere reports whether another node has the room that a starting desktop's host lacks, as it would for a new desktop.
+// If that node is a replica it becomes the heir, which holds the memory. Nothing holds it at any other, so such starts go one at a time.
+func (t *txn) startElsewhere(d *Desktop) bool {
+	others, held := slices.DeleteFunc(without(t.Able(d.Spec), d.Host.Node), t.Draining), NodesOf(d.Replicas)
+	if at, err := t.room(among(others, held), t.heirs, d.Spec, d.memory()); err == nil {
+		d.Heir = at.host
+		return true
+	}
+	others = slices.DeleteFunc(others, func(n cluster.Node) bool { return !t.storing(d.Spec, 0)(n) })
+	_, err := t.room(others, t.heirs, d.Spec, d.memory())
+	return err == nil && len(t.matching(func(other *Desktop) bool { return other.Crowded && other.Heir == "" })) == 0
 }
 
 // RebootDuring returns a reboot that overlaps a move, if the record has one. The desktop then lost its memory on the way.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 func TestAUserUndoesOnlyTheGuestsOwnShutdown(t *testing.T) {
@@ -48,4 +50,23 @@ func TestOnlyARebootThatOverlapsAMoveCountsAgainstIt(t *testing.T) {
 		_, counts := c.RebootDuring(move)
 		require.Equal(t, c.counts, counts, name)
 	}
+}
+
+func TestADesktopStartsOnAnotherNodeIfItsOwnIsFull(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	for _, name := range []string{"ann", "bob"} {
+		f.boot(name, 2)
+		f.do(SetPower{Name: name})
+	}
+	f.boot("cy", 2)
+	host := f.Desktop("ann").Host.Node
+	require.Equal(t, host, f.Desktop("cy").Host.Node)
+
+	f.Version = GuardedSince - 1
+	require.ErrorIs(t, f.try(SetPower{Name: "ann", On: true}), ErrFull, "an older entry replays by its own rules")
+	f.upgraded().do(SetPower{Name: "ann", On: true})
+	ann := f.Desktop("ann")
+	require.True(t, ann.Crowded)
+	require.NotContains(t, []cluster.Node{"", host, f.Desktop("cy").Heir}, ann.Heir)
+	require.ErrorIs(t, f.try(SetPower{Name: "bob", On: true}), ErrFull, "what is left is kept for a failover")
 }

@@ -114,6 +114,10 @@ func (d *desktop) yield() {
 			return d.ledger.Nodes[n].Health != ledger.Up || slices.Contains(rec.Copies(), n)
 		})...)
 	}
+	// A start waits for the heir that was chosen for it, since another node's free memory may be kept for a failover.
+	if rec.Heir != "" && !rec.Outage.Rebooted && !slices.Contains(rec.Shunned, rec.Heir) {
+		nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return n != rec.Heir })
+	}
 	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.ledger.CanBoot(n, rec) }); i >= 0 {
 		d.propose(ledger.Yield{Name: d.name, Epoch: rec.Epoch, To: nodes[i]})
 	}

@@ -48,3 +48,23 @@ func TestAFullSiteRefusesAndStillFailsANodeOver(t *testing.T) {
 	w.must("desktop", "stop", "d0")
 	move(late, north)
 }
+
+func TestADesktopStartsOnAnotherNodeIfItsOwnHasFilled(t *testing.T) {
+	for _, nodes := range []int{3, 4} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			sites := threeSites()
+			sites[0].Memory, sites[0].Nodes = mib, nodes
+			w := newWorld(t, testbed.Options{Sites: sites, Loopback: true, FailoverAfter: failoverAfter})
+			night := w.idle("night")
+			w.must("desktop", "stop", "night")
+			full := night.show().GetHost()
+			w.idle("day")
+			w.must("move", "day", full)
+			w.must("desktop", "start", "night")
+			started := night.show()
+			require.Equal(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, started.GetState())
+			require.NotEqual(t, full, started.GetHost())
+			require.Empty(t, decode(w.on(desk), new(apiv1.ListEventsResponse), "events", "--action", "desktop.rebooted").GetEvents())
+		})
+	}
+}
