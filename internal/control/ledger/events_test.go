@@ -110,3 +110,17 @@ func TestAnOrderIsForOneDesktopOfItsName(t *testing.T) {
 	require.True(t, f.Desktop("ann").Stopped)
 	require.NoError(t, stop(""), "as in an entry from before orders had IDs")
 }
+
+func TestACreationIsRecordedOnceAndOnlyIfItsNameIsGranted(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	before, create := f.Events.Last, Create{Name: "ann", Spec: specOf("ann")}
+	require.NoError(t, f.order(Actor{Name: "bob"}, create))
+	f.do(Grant{Name: "ann", ID: "ann0"})
+	require.Empty(t, f.told(before))
+
+	for _, step := range []func(){func() {}, func() { f.do(Grant{Name: "ann", ID: "ann0", Epoch: 1}) }, func() {}} {
+		require.NoError(t, f.order(Actor{Name: "ada"}, create))
+		step()
+	}
+	require.Equal(t, []string{"ada " + ActionRequest}, f.told(before))
+}

@@ -12,6 +12,7 @@ type Claim struct {
 	Spec
 	Host, Heir cluster.Node
 	Expected   cluster.Epoch `cbor:",omitempty"` // as in Create
+	Order      *Event        `cbor:",omitempty"` // which is recorded once the name is granted
 }
 
 // Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
@@ -49,10 +50,21 @@ func (c Create) apply(t *txn) error {
 	if t.Version < revisionsSince {
 		c.Expected = 0
 	}
-	t.Claims[c.Name] = Claim{c.Spec, trial.Host.Node, trial.Heir, c.Expected}
+	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Expected: c.Expected}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
+}
+
+// claim applies an order to create a desktop, and keeps its event back, since the registrar may yet refuse it.
+func (t *txn) claim(c Create, e Event) error {
+	_, repeated := t.Claims[c.Name]
+	err := c.apply(t)
+	if claim, ok := t.Claims[c.Name]; ok && !repeated {
+		claim.Order = &e
+		t.Claims[c.Name] = claim
+	}
+	return err
 }
 
 // Grant is the registrar's answer to a claim: the desktop's first epoch, or zero if the name is taken.
@@ -98,7 +110,9 @@ func (c Grant) apply(t *txn) error {
 	})
 	switch {
 	case claimed && err == nil:
-		delete(t.Claims, c.Name)
+		if delete(t.Claims, c.Name); claim.Order != nil && t.Desktop(c.Name).InUse() && t.Desktop(c.Name).Spec.ID == c.ID {
+			t.record(&t.Events.Orders, keptOrders, *claim.Order)
+		}
 	case claimed:
 		t.countClaim(claim, 1)
 	}

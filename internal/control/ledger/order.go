@@ -173,6 +173,9 @@ func (o Order) apply(t *txn) error {
 
 // obey applies a command, and records its event unless it is refused.
 func (t *txn) obey(c Command, e Event) error {
+	if create, ok := c.(Create); ok && t.Version >= GuardedSince {
+		return t.claim(create, e)
+	}
 	before := t.Events
 	if e.By.User {
 		t.note(e)
