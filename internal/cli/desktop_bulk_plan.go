@@ -24,6 +24,7 @@ import (
 // An inventory is what a cluster has before a sheet changes anything.
 type inventory struct {
 	sites    []string
+	drained  map[string]bool
 	images   []*apiv1.Image
 	desktops map[string]*apiv1.Desktop
 
@@ -32,13 +33,16 @@ type inventory struct {
 
 // takeInventory needs every site, since one that is silent may have any of the desktops.
 func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) {
-	v := &inventory{desktops: map[string]*apiv1.Desktop{}, siteNames: spelling{}, imageNames: spelling{}, desktopNames: spelling{}, userNames: spelling{}}
+	v := &inventory{drained: map[string]bool{}, desktops: map[string]*apiv1.Desktop{}, siteNames: spelling{}, imageNames: spelling{}, desktopNames: spelling{}, userNames: spelling{}}
 	status, err := api.Status(ctx, &apiv1.StatusRequest{})
 	if err != nil {
 		return nil, err
 	}
 	for _, site := range status.GetSites() {
-		v.sites = append(v.sites, site.GetName())
+		if len(site.GetNodes()) == 0 { // it is still forming
+			continue
+		}
+		v.sites, v.drained[site.GetName()] = append(v.sites, site.GetName()), site.GetDraining()
 		v.siteNames.add(site.GetName())
 	}
 	images, err := api.ListImages(ctx, &apiv1.ListImagesRequest{})
@@ -112,6 +116,8 @@ func (v *inventory) check(s step) error {
 		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
 	case s.existing != nil:
 		return s.checkExisting()
+	case v.drained[s.Home]:
+		return fmt.Errorf("site %s is drained, and takes no new desktop: see 'site undrain'", s.Home)
 	case s.Image == "":
 		return fmt.Errorf("desktop %s has no image: add an image column, or give --image", s.Name)
 	case !slices.ContainsFunc(v.images, func(i *apiv1.Image) bool { return i.GetName() == s.Image && i.GetSite() == s.Home }):

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/sheet"
 )
@@ -75,8 +76,12 @@ func runRows(cmd *cobra.Command, jobs []rowJob, effects ...string) error {
 		counts = append(counts, fmt.Sprint(done[effect], " ", effect))
 	}
 	show.Line(cmd.OutOrStdout(), "%s", strings.Join(counts, ", "))
-	if err != nil {
-		return fmt.Errorf("%d of %d rows are left for another run, such as %w", left, len(jobs), err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("%d of %d rows are left for another run, such as %w", left, len(jobs), err)
+	if client.Refused(err) { // a refusal would say that nothing has changed
+		return exitError{exitFailed, err}
+	}
+	return err
 }

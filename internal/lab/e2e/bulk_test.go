@@ -108,3 +108,28 @@ func TestTokensAreIssuedForAWholeSheet(t *testing.T) {
 		assert.Regexp(c, "^driftdesk: .*site north.* cannot be reached\n$", result.stderr)
 	})
 }
+
+func TestASheetIsRefusedOnlyIfNothingHasChanged(t *testing.T) {
+	f := newFleet(t)
+	f.add("north/2", "north/3")
+	f.add("south/1")
+	f.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, f.as(f.admin, "status").stdout, "site south is still forming")
+		assert.Zero(c, f.as(f.admin, "image", "import", f.write("base.raw", make([]byte, mib)), "--name", "base").code)
+	})
+	create := func(rows string) []string {
+		return []string{"desktop", "bulk-create", f.write("staff.csv", []byte("name,home,work,memory\nann,north,north\n"+rows)), "--image", "base", "--memory", "1MiB", "--workload", "off"}
+	}
+	require.Contains(t, f.expect(refused, create("bob,north,south")...), "line 3: there is no site south")
+	require.NotContains(t, f.expect(0, "desktop", "list"), "ann")
+	require.Contains(t, f.expect(failed, create("bob,north,north,15TiB")...), "1 of 2 rows are left")
+}
+
+func TestASheetIsRefusedIfANewDesktopsHomeIsDrained(t *testing.T) {
+	w := onLoopback(t)
+	w.importBase(south)
+	w.must("site", "drain", "south")
+	file := w.write("staff.csv", []byte("name,home,work\nann,north,south\nbob,south,north"))
+	require.Contains(t, w.fails(refused, "desktop", "bulk-create", file, "--image", "base", "--memory", "1MiB"), "line 3: site south is drained")
+	require.Empty(t, decode(w.on(desk), new(apiv1.ListDesktopsResponse), "desktop", "list").GetDesktops())
+}
