@@ -35,6 +35,7 @@ var procedures = []string{
 	apiv1.DriftdeskServicePrepareMoveProcedure,
 	apiv1.DriftdeskServiceCancelMoveProcedure,
 	apiv1.DriftdeskServiceListDrainsProcedure,
+	apiv1.DriftdeskServiceGetRevisionProcedure,
 	apiv1.DriftdeskServiceStartDrainProcedure,
 	apiv1.DriftdeskServiceEndDrainProcedure,
 }

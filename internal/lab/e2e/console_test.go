@@ -192,6 +192,19 @@ func TestTheConsole(t *testing.T) {
 		b.shows("drain "+host, host+" is drained.")
 		require.NotEqual(w.t, host, d.show().GetHost())
 		b.screenshot("nodes")
+
+		looks := func(t require.TestingT) int { return evaluate[int](t, b, "window.looks") }
+		evaluate[int](w.t, b, `(send => {
+			window.fetch = (path, init) => send(path, init).finally(() => { window.looks += path.endsWith('/GetRevision') })
+			return window.looks = 0
+		})(window.fetch.bind(window))`)
+		b.press(fmt.Sprintf("[aria-label='Undrain %s']", host), kb.Enter)
+		w.eventually(func(c *assert.CollectT) { assert.Positive(c, looks(c)) })
+		w.must("node", "drain", host)
+		b.press("#confirm", kb.Enter)
+		b.has("#dialog-error", "has changed since the order was given")
+		b.press("#confirm", kb.Escape)
+
 		b.press(fmt.Sprintf("[aria-label='Undrain %s']", host), kb.Enter)
 		b.press("#confirm", kb.Enter)
 		b.shows("toast", host+" takes desktops again.")

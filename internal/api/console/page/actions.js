@@ -82,15 +82,21 @@ function forecast(name, to) {
 }
 
 /**
- * Looks at a desktop now, so that a dialog's orders hold only for the desktop as it was when the dialog opened.
- * @param {string} name
+ * Reads a revision now, so that a dialog's orders hold only for their subject as it was when the dialog opened.
+ * @param {() => Promise<{revision?: string}>} read
  */
-function revisionOf(name) {
-  const look = () => call('GetDesktop', { name }).then(answer => answer.revision)
+function revisionFrom(read) {
+  const look = () => read().then(answer => answer.revision)
   let revision = look()
   revision.catch(() => {}) // the order looks again, and reports the error
   return () => (revision = revision.catch(look))
 }
+
+/** @param {string} name */
+const revisionOf = name => revisionFrom(() => call('GetDesktop', { name }))
+
+/** @param {string} target a site, or one of its nodes */
+const revisionAt = target => revisionFrom(() => call('GetRevision', { site: target.split('/')[0] }))
 
 /** @param {{name: string, site: string, host?: string}} desktop */
 export function moveDesktop({ name, site, host }) {
@@ -133,15 +139,15 @@ export const cancelMove = m => ask({
 })
 
 /** @param {string} target a site, or a node as SITE/NAME @param {string} desktops */
-export const drain = (target, desktops) => ask({
+export const drain = (target, desktops, seen = revisionAt(target)) => ask({
   title: `Drain ${target}?`,
   body: () => [h('p', {}, `Live moves take its ${desktops} to ${target.includes('/') ? 'the site’s other nodes' : 'other sites'}. It is given no more until you undrain it.`)],
-  actions: [['Drain', () => call('StartDrain', { target }).then(() => `Draining ${target}.`)]],
+  actions: [['Drain', async () => call('StartDrain', { target, seen: await seen() }).then(() => `Draining ${target}.`)]],
 })
 
 /** @param {string} target */
-export const undrain = target => ask({
+export const undrain = (target, seen = revisionAt(target)) => ask({
   title: `Undrain ${target}?`,
   body: () => [h('p', {}, 'It takes desktops again, and the drain’s moves are cancelled. Desktops that have left stay where they are.')],
-  actions: [['Undrain', () => call('EndDrain', { target }).then(() => `${target} takes desktops again.`)]],
+  actions: [['Undrain', async () => call('EndDrain', { target, seen: await seen() }).then(() => `${target} takes desktops again.`)]],
 })

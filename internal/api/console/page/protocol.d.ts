@@ -102,6 +102,7 @@ interface Procedures {
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]
   CancelMove: [{ name: string, id: string }, { move: Move }]
   ListDrains: [{ site: string }, { drains?: Drain[] }]
-  StartDrain: [{ target: string }, { drain: Drain }]
-  EndDrain: [{ target: string }, {}]
+  GetRevision: [{ site: string }, { revision?: string }]
+  StartDrain: [{ target: string, seen?: string }, { drain: Drain }]
+  EndDrain: [{ target: string, seen?: string }, {}]
 }
