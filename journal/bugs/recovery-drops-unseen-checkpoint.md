@@ -6,8 +6,8 @@
 
 **Cause.** A node removed its checkpoint once the desktop was resident, or its folder once it was no longer a replica.
 
-**Fix.** The record keeps which checkpoint was used, and a node with a later one sets that aside. A first try set aside the folder of every node that was down, which raised an alarm for checkpoints that were the same.
+**Fix.** The record keeps which checkpoint was used, and a node of any site that has a later one sets that aside. A first try set aside the folder of every node that was down, which raised an alarm for checkpoints that were the same.
 
-**Cost.** One more field in the record. A node at another site that was down still gives its own up at the next checkpoint.
+**Cost.** One more field in a recovered desktop's record and sightings. A later checkpoint that `--from` passed over is set aside too.
 
-**Test.** `TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside` in the simulation.
+**Test.** `TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside` and `TestALaterCheckpointAtAnotherSiteIsSetAside` in the simulation.

@@ -49,7 +49,7 @@ type Recovery struct {
 	KeepFor    time.Duration  `cbor:",omitempty"` // if it comes back deleted
 }
 
-// A Revival is the latest recovery of a desktop at this site, in Epoch, and the checkpoint that it used.
+// A Revival is the latest recovery of a desktop, in Epoch, and the checkpoint that it used.
 type Revival struct {
 	Epoch     cluster.Epoch
 	Root      page.Hash

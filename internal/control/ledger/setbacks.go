@@ -15,10 +15,15 @@ type Setbacks struct {
 
 	// Rewound rises whenever it goes on from a disk that may lack acknowledged writes.
 	Rewound cluster.Epoch `cbor:",omitempty"`
+
+	Revival Revival `cbor:",omitzero"`
 }
 
 func (s *Setbacks) merge(other Setbacks) {
 	s.Trashed, s.Rewound = max(s.Trashed, other.Trashed), max(s.Rewound, other.Rewound)
+	if other.Revival.Epoch > s.Revival.Epoch {
+		s.Revival = other.Revival
+	}
 }
 
 // noteTrashed lets the news of a deletion outlive this site.

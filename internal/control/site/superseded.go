@@ -14,7 +14,7 @@ func (d *desktop) rewound() cluster.Epoch {
 	if k.wanted != nil {
 		mark = max(mark, k.wanted.Rewound)
 	}
-	if k.kept != nil && d.record.PassedOver(k.kept.Checkpoint) { // this node was away
+	if k.kept != nil && d.record.PassedOver(k.kept.Checkpoint) { // the operator may not have been shown it
 		mark = max(mark, d.record.Revival.Epoch)
 	}
 	if k.kept == nil || mark <= k.kept.Checkpoint.Rewound {

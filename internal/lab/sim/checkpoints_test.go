@@ -255,3 +255,17 @@ func TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestALaterCheckpointAtAnotherSiteIsSetAside(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		d := newDisaster(s)
+		d.strike()
+		d.recoverAt("a")
+		d.recovered()
+		s.tour("c")
+		for _, n := range s.site("c") {
+			require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Aside())
+		}
+		s.d.remove()
+	})
+}

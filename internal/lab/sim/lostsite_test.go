@@ -95,8 +95,16 @@ func (d *disaster) recovered() cluster.Site {
 }
 
 // end gives up the standbys that are left, which is refused unless their sites have heard of the recovery.
+// A recovery at a passes over the later checkpoint at c, which the operator then removes from among the copies that were set aside.
 func (d *disaster) end() {
 	d.rest()
+	d.run(time.Second)
+	for _, n := range d.site("c") {
+		for _, folder := range n.aside(d.d) {
+			require.Contains(d, folder, "@"+string(ledger.Later))
+			require.NoError(d, n.fs.RemoveAll(dataDir+"/aside/"+folder))
+		}
+	}
 	d.run(recovery) // a node that was cut off for less than its lease has yet to catch up
 	for _, at := range []cluster.Node{"a/1", "c/1", "d/1"} {
 		if rec := d.record(at); rec.Presence == ledger.Away {
