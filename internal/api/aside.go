@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 var doubts = map[ledger.Doubt]string{
@@ -39,4 +40,38 @@ func realOne(state *ledger.State, c ledger.Aside) string {
 		return fmt.Sprintf("%s (at %s)", c.Name, d.Site)
 	}
 	return c.Name
+}
+
+// damagedAside adds to the plan for a failover that some of the disks which it would boot from were begun again.
+func damagedAside(state *ledger.State, d *ledger.Desktop) string {
+	if nodes := state.KeepingAside(d.Name, d.Spec.ID); len(nodes) > 0 {
+		return fmt.Sprintf(", which may be all: the copy on %s has been set aside, so save it with 'driftdesk node export'", enumerate(nodes))
+	}
+	return ""
+}
+
+// outlived says what the review that follows a restart does to a resident whose name another site has seen since, unless it has just moved (N4).
+func outlived(d *ledger.Desktop, seen ledger.Sighting) string {
+	switch {
+	case d.Presence != ledger.Resident || seen.Epoch <= d.Sighting().Epoch:
+	case seen.ID != d.Spec.ID:
+		return "the names of these have gone to later desktops, so they are stopped, and their disks are set aside"
+	case seen.Deleted:
+		return "these have been erased, and stay so"
+	}
+	return ""
+}
+
+// startEmpty makes this the plan for nodes that have all lost their ledgers (L4).
+func (p *recovery) startEmpty(r *site.Recovery) *recovery {
+	p.risks.add("ledger")
+	p.risks.add("every desktop")
+	p.say("%s have no ledger, so an empty one starts: the site forgets its desktops and images, and sets their disks aside for 'driftdesk node export'", enumerate(r.Survivors))
+	for _, node := range r.Silent {
+		if p.risks.add(riskDisk, node); r.LockOut {
+			p.risks.add(riskNode, node)
+		}
+		p.say("%s, which did not answer, may still have the ledger%s", node, either(r.LockOut, ", and is declared lost, for good", ""))
+	}
+	return p
 }

@@ -50,6 +50,7 @@ func (s *server) planRepairs() (*recovery, error) {
 				continue
 			case stuck:
 				r.statement = fmt.Sprintf("these boot from the newest disk on %s, and lose any acknowledged write that it lacks", enumerate(left))
+				r.statement += damagedAside(state, d)
 				r.risks.add(riskWrites, d.Spec.ID)
 			case d.Rotten() && !d.Recovering():
 				r.statement = fmt.Sprintf("block %d of these takes the newest version on another node that answers, or else the image's, and may lose acknowledged writes", d.Rot.Number)
@@ -74,12 +75,20 @@ func (s *server) planRepairs() (*recovery, error) {
 // planRestart says what it does to restart the ledger.
 func planRestart(r *site.Recovery, known sightings) *recovery {
 	p, found := &recovery{plan: plan{risks: risks{}}, known: known}, findings{}
+	if len(r.State.Nodes)+len(r.State.Desktops) == 0 {
+		return p.startEmpty(r)
+	}
 	var thin []*ledger.Desktop // with too few replicas left to be sure of their last writes
 	state, silent, residents := r.State, enumerate(r.Silent), 0
 	for _, d := range state.Desktops {
 		if seen, ok := known.departure(state, d); ok {
 			p.left = append(p.left, seen)
-			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there", seen.Site)), d.Name)
+			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there; their disks here are set aside", seen.Site)), d.Name)
+			continue
+		}
+		if fate := outlived(d, known.highest(d.Name)); fate != "" {
+			found.add(fate, d.Name)
+			p.risks.add(riskWrites, d.Spec.ID)
 			continue
 		}
 		if d.Presence == ledger.Resident {
@@ -108,7 +117,7 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 		p.say("with one node left, no desktop can boot or write until another joins the site")
 	}
 	if len(known.unreachable) > 0 {
-		p.say("a desktop that lately moved to %s, which did not answer, may run here as well", enumerate(known.unreachable))
+		p.say("a desktop that lately moved to %s, which did not answer, may run here as well, until that site is in touch", enumerate(known.unreachable))
 	}
 	p.consequences = append(p.consequences, found.sentences()...)
 	p.sayCheckpoints(known, thin)

@@ -35,7 +35,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			return nil, err
 		}
 		var paused, pinned error
-		if err := s.read(func(state *ledger.State) { paused = state.Pause.Err(state.Site) }); err != nil {
+		if err := s.read(func(state *ledger.State) { paused = cmp.Or(state.Pause.Err(state.Site), state.ErrIfHeld(v.Desktop)) }); err != nil {
 			return nil, err
 		}
 		if v.Pin != nil {

@@ -21,7 +21,7 @@ import (
 //
 //	aside/NAME.ID@DOUBT-EPOCH-N
 //
-// where EPOCH is the highest that the ledger then had for the name, and N makes the name new. So setting aside writes no file, and works on a full disk.
+// where EPOCH is the one that the ledger then had for the name, and N makes the name new. So setting aside writes no file, and works on a full disk.
 const asideFormat = "%s@%s-%d-%d"
 
 // asideEvery is how often a node that has anything aside looks at it again, since an operator may remove it by hand.
@@ -107,7 +107,7 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	}
 	var folder string
 	for n := 1; n == 1 || slices.Contains(taken, folder); n++ {
-		folder = fmt.Sprintf(asideFormat, path.Base(dir), doubt, rec.Highest, n)
+		folder = fmt.Sprintf(asideFormat, path.Base(dir), doubt, rec.Epoch, n)
 	}
 	if err = fs.Rename(dir, path.Join(s.dir(), folder)); err == nil {
 		moved = new(readAside(fs, s.dir(), folder))

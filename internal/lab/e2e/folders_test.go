@@ -59,7 +59,7 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	}
 	restart()
 	w.alarm(north, "has lost its ledger.*site recover")
-	w.must("site", "recover", "north/1", "--yes")
+	require.Contains(t, w.must("site", "recover", "north/1", "--yes"), "an empty one starts")
 	w.alarm(north, string(host.Name)+" has set aside .*node export.*: alice")
 
 	folders, err := filepath.Glob(filepath.Join(host.DataDir, "aside", "alice.*"))

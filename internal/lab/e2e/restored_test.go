@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
@@ -36,4 +40,23 @@ func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
 	require.Contains(t, w.fails(refused, "desktop", "create", "visitor", "--image", "base", "--site", "north", "--memory", "1MiB"), "desktop recover visitor")
 	require.Regexp(t, "visitor +running", w.must("desktop", "recover", "visitor", "--yes"))
 	visitor.open(visitor.want).compare()
+}
+
+func TestAMoveThatWaitsForARestartedSitesReviewSaysSo(t *testing.T) {
+	w := onLoopback(t)
+	sites := ledger.State{Directory: ledger.Directory{Sites: []cluster.Site{north, south, west}}}
+	name := newName()
+	for !slices.Contains(sites.Registrars(name), south) {
+		name = newName()
+	}
+	d := w.idle(name)
+	w.whole()
+	comeBack := w.hit(w.Kill, w.Nodes(south)...)
+	w.hit(w.Kill, w.Nodes(north)...)()
+	w.eventually(func(c *assert.CollectT) {
+		got := w.on(desk).run("move", name, string(west), "--dry-run")
+		assert.Contains(c, got.stdout+got.stderr, "to confirm that it still owns the desktop")
+	})
+	comeBack()
+	move(d, west)
 }

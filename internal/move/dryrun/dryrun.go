@@ -69,6 +69,8 @@ func (f Forecaster) Run(ctx context.Context, name string, site cluster.Site, nod
 	f.Config.Site.Do(func() {
 		if state := f.Config.Site.Agent.State(); state.Pause.Err(state.Site) != nil {
 			r.result.Wait = state.Pause.Err(state.Site).Error()
+		} else if held := state.ErrIfHeld(state.Desktop(name)); held != nil && site != state.Site {
+			r.result.Wait = held.Error()
 		}
 	})
 	return r.result, err

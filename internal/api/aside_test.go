@@ -1,0 +1,26 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing.T) {
+	for want, seen := range map[string]*apiv1.Sighting{
+		"have moved to site b":        {Desktop: &apiv1.LostDesktop{Name: "d", Id: "1", Site: "b", Epoch: 2}},
+		"have gone to later desktops": {Desktop: &apiv1.LostDesktop{Name: "d", Id: "2", Site: "b", Epoch: 2}},
+		"have been erased":            {Desktop: &apiv1.LostDesktop{Name: "d", Id: "1", Site: "a", Epoch: 2}, Erased: true},
+	} {
+		state, d := ledger.NewState("a"), resident()
+		d.Spec.ID, state.Desktops[d.Name] = "1", d
+		p := planRestart(&site.Recovery{Restart: ledger.Restart{Silent: []cluster.Node{"a/3"}}, State: state}, sightings{byName: map[string][]*apiv1.Sighting{"d": {seen}}})
+		require.Contains(t, strings.Join(p.consequences, "\n"), want)
+	}
+}
