@@ -16,7 +16,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 )
 
 const (
@@ -141,11 +140,6 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	}
 	if err := driver.Check(guest.Config{ID: id, Desktop: q.GetName(), MemoryBytes: spec.MemoryBytes, Args: spec.Args}); err != nil {
 		return spec, invalid("desktop %s: %w", q.GetName(), err)
-	}
-	if settings, _ := qemu.ParseSettings(spec.Args); spec.Guest == qemu.Command && len(settings.SSHKeys) > 0 {
-		if err := s.errIfBesideOlder(ctx, "an SSH key"); err != nil {
-			return spec, err
-		}
 	}
 	image, err := s.resolve(ctx, spec.Image)
 	spec.Layers, spec.DiskBytes = image.Layers, image.Size

@@ -25,9 +25,6 @@ func (s *server) SetHardware(ctx context.Context, q *apiv1.SetHardwareRequest) (
 		}
 		set, err := s.hardware(v.Desktop, q)
 		if err == nil {
-			err = s.errIfBesideOlder(ctx, "changing a desktop's hardware")
-		}
-		if err == nil {
 			err = s.change(ctx, q, set)
 		}
 		d, err := s.describeAfter(v.Name, err)
@@ -70,14 +67,6 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		err = errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops", s.self.Site(), show.Bytes(uint64(most)))
 	}
 	return set, err
-}
-
-// errIfBesideOlder refuses what would give some node a desktop that its release cannot run.
-func (s *server) errIfBesideOlder(ctx context.Context, what string) error {
-	if s.BesideOlder(ctx) {
-		return errorf(connect.CodeFailedPrecondition, "%s needs every node of the cluster to have been upgraded: 'driftdesk status' shows their releases", what)
-	}
-	return nil
 }
 
 func describeHardware(c ledger.SetHardware) string {

@@ -54,9 +54,6 @@ type Config struct {
 	// Notes is a folder for the events that the ledger has yet to record.
 	Notes string
 
-	// BesideOlder reports whether some node of the cluster runs the release before.
-	BesideOlder func(context.Context) bool
-
 	// KeepDeleted is how long a deleted desktop can be restored, unless the call says.
 	KeepDeleted time.Duration
 

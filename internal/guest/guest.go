@@ -38,7 +38,6 @@ type Config struct {
 	DiskBytes   int64
 	Args        string // read by the guest when it boots, like a kernel's command line
 	Arriving    bool   // its memory will be filled from another guest's, so it will not boot
-	Compatible  bool   // it boots with only the devices that the release before has, so that it can move to that
 }
 
 // A Driver makes guests of one kind.

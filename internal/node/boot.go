@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
@@ -28,8 +27,7 @@ func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Cont
 			cancel()
 		}
 		if _, err = n.depot.Readable(ctx, d.Spec.Layers); err == nil {
-			compatible := d.Spec.Guest == qemu.Command && n.mail.transport.AnyOlder(ctx) // to which it may have to move
-			m, err = n.machines.Create(ctx, d.Name, d.Spec, compatible)
+			m, err = n.machines.Create(ctx, d.Name, d.Spec)
 		}
 	}, func() { done(m, err) })
 }

@@ -226,7 +226,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
 			Notes: filepath.Join(n.cfg.DataDir, "events"),
-			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, BesideOlder: n.mail.transport.AnyOlder, Log: n.log,
+			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,

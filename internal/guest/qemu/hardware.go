@@ -27,17 +27,9 @@ const (
 type model uint64
 
 const (
-	firstModel     model = iota // that of the release before
+	firstModel     model = iota // of guests that booted under 5ede9da, or during the upgrade from it
 	networkedModel              // adds a network card and a cloud-init seed
 )
-
-// bootModel returns the model of a guest that boots.
-func (s spec) bootModel() model {
-	if s.Config.Compatible {
-		return firstModel
-	}
-	return networkedModel
-}
 
 // extras returns the devices that a model has beyond the first's. Each has a fixed slot, since an arriving
 // machine gets them only once its memory has told its model.
@@ -80,7 +72,7 @@ func (s spec) arguments(cpus int) []string {
 	if s.Config.Arriving {
 		return append(arguments, "-incoming", "defer")
 	}
-	for _, device := range s.extras(s.bootModel()) {
+	for _, device := range s.extras(networkedModel) {
 		text, _ := json.Marshal(device) // of strings and numbers
 		arguments = append(arguments, "-device", string(text))
 	}

@@ -155,7 +155,7 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
+		v.reserve.booted, v.reserve.model = p.Epoch, networkedModel
 	}
 	v.time.start(clock.Now())
 	v.users.resume(p)

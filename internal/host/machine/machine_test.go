@@ -175,10 +175,10 @@ func TestAPoolReportsExitsAndLetsTheLivingGo(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []guest.Control{pool.Find("old")}, adopted)
 
-	_, err = pool.Create(t.Context(), "bob", ledger.Spec{Guest: "qemu"}, false)
+	_, err = pool.Create(t.Context(), "bob", ledger.Spec{Guest: "qemu"})
 	require.ErrorContains(t, err, `cannot run guests of kind "qemu"`)
 	require.True(t, pool.usesDisk("bob", ledger.Spec{Guest: "qemu"}), "a guest of unknown kind may")
-	created, err := pool.Create(t.Context(), "bob", ledger.Spec{Guest: "puppet"}, false)
+	created, err := pool.Create(t.Context(), "bob", ledger.Spec{Guest: "puppet"})
 	require.NoError(t, err)
 	require.Same(t, created, pool.Find(created.Config().ID))
 

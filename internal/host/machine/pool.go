@@ -72,11 +72,8 @@ func (p *Pool) driver(spec ledger.Spec) (guest.Driver, error) {
 }
 
 // Create starts a paused, empty guest for a desktop to boot in. It lasts until it is killed or retired.
-// A compatible one can move to nodes of the release before.
-func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec, compatible bool) (*Machine, error) {
-	c := configOf(name, spec)
-	c.Compatible = compatible
-	return p.create(ctx, spec, c)
+func (p *Pool) Create(ctx context.Context, name string, spec ledger.Spec) (*Machine, error) {
+	return p.create(ctx, spec, configOf(name, spec))
 }
 
 // Receive is Create for a desktop whose memory is coming from another node.

@@ -112,3 +112,24 @@ func (w *world) restart(node cluster.Node) {
 		return func() error { return cmp.Or(start(), w.WaitReady(w.soon())) }, err
 	}, node)()
 }
+
+func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
+	installed, built := filepath.Join(t.TempDir(), "driftdesk"), buildDriftdesk(t, repository)
+	old, err := os.ReadFile(lastReleaseBinary(t))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(installed, old, 0o700))
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
+	bob, want := w.idle("bob"), baseImage(baseKey)
+	require.NoError(t, os.Rename(built, installed))
+	for _, node := range w.Nodes(north) {
+		w.restart(node)
+	}
+	w.whole()
+
+	want = append(want, make([]byte, mib)...)
+	w.must("desktop", "stop", "bob")
+	w.must("desktop", "set", "bob", "--disk", fmt.Sprint(len(want)))
+	w.must("desktop", "start", "bob")
+	move(bob, south)
+	bob.open(want).compare()
+}

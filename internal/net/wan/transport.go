@@ -83,8 +83,6 @@ type Transport struct {
 	mu       sync.Mutex // guards the maps, and orders spawn against cancel
 	peers    map[cluster.Node]*peer
 	handlers map[string]handler // by purpose
-
-	survey survey
 }
 
 // Listen binds the node's port. Only [Transport.Run] releases it.
