@@ -1,0 +1,11 @@
+# A node whose clock stood still runs a stale desktop
+
+**Found by** the review of cf2d4c0, from reading.
+
+**How it shows.** A node is itself a virtual machine, and is suspended for longer than `failover_after` with its clocks stopped. On waking it runs its old desktops for the rest of their lease, under a second, beside their new owners. Replicas refuse their writes, and users' clients drop their output.
+
+**Cause.** A lease is measured on the node's own clock.
+
+**Status** open, with no fix possible. The node cannot tell that time has passed until it hears from another, and a lease exists so that it need not ask before each instruction. Ending the lease when the date jumps does not help: the date stands still too, and is set only later, by a time server. It would also pause every desktop at each step of the date.
+
+**Test.** `TestAHostWhoseClockStoodStillRunsNoStaleDesktop`.
