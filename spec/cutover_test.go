@@ -99,6 +99,11 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	}
 }
 
+// With one peer, the host's NO is the only other word that could end a freeze (X4).
+func TestTwoReplicasCannotDoWithoutThePeersNo(t *testing.T) {
+	counterexample{flags: "REPLICAS=2 FAULTS=0 BREAK=10", claims: stale}.in(cutover)(t)
+}
+
 func TestEachAssumptionIsNeeded(t *testing.T) {
 	for _, c := range []counterexample{
 		{"two disks are lost", "LOSSES=2 FAULTS=2", "235"},

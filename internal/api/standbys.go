@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,7 +54,11 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			site := sites[i]
 			standby := describeStandby(site, r, s.Lags(v.Name)[site], before[site]) // a refresh may have ended during the call
 			ahead := s.Uplink().CopyAhead && !r.value.GetNoCopyAhead()
-			standby.Refreshed = slices.Contains(sought, site) && (ahead || v.Pending() != nil) && paused == nil && standby.GetObstacle() == ""
+			short := strings.HasPrefix(standby.GetObstacle(), ledger.ErrShortfall.Error()) // which holds up only a running desktop's cutover
+			if short && v.Stopped {
+				standby.Obstacle = ""
+			}
+			standby.Refreshed = slices.Contains(sought, site) && (ahead || v.Pending() != nil) && paused == nil && (short || standby.GetObstacle() == "")
 			if err := cmp.Or(paused, pinned); err != nil {
 				standby.Obstacle = err.Error()
 			}

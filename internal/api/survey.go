@@ -92,6 +92,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if rebootedLately(d) {
 			status.RebootedDesktops++
 		}
+		if d.InUse() && d.MismatchedSince(time.Now().Add(-rebootsWithin)) {
+			troubles.add("a move of the last day brought memory that was not the source's, so stop and start these if they have run since", d.Name)
+		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
 		}

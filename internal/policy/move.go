@@ -161,6 +161,9 @@ func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
 	if pauses >= mostPauses {
 		return fmt.Errorf("%d pauses left the desktop where it was; the last: %w", pauses, cause)
 	}
+	if m.failed >= int(giveUpAfter/retryAtMost) {
+		return fmt.Errorf("%d attempts have found no moment for a pause; the last: %w", m.failed, cause)
+	}
 	wait := min(betweenAttempts+time.Duration(m.failed)*attemptBackoff, retryAtMost)
 	if m.phase == Paused {
 		wait = max(wait, betweenPauses)

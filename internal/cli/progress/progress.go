@@ -125,8 +125,10 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 		{"disk at destination", destination.GetDisk()},
 		{"checksums", verdict(source, destination)},
 	}...))
-	if reboot := Reboot(m); reboot != "" {
-		show.Line(w, "WARNING: %s", reboot)
+	for _, warning := range []string{m.GetReason(), Reboot(m)} {
+		if warning != "" {
+			show.Line(w, "WARNING: %s", warning)
+		}
 	}
 }
 

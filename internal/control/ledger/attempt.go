@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -86,6 +87,9 @@ func (c Accept) apply(t *txn) error {
 	})
 }
 
+// ErrShortfall is why a running desktop stays at its source.
+var ErrShortfall = errors.New("the move waits for a third replica")
+
 // Shortfall says why a running desktop may not be paused for a cutover onto the given nodes, if it may not (X4).
 // With one peer, that peer alone could end the freeze.
 func (s *State) Shortfall(d *Desktop, inStep []cluster.Node) error {
@@ -105,7 +109,14 @@ func (s *State) Shortfall(d *Desktop, inStep []cluster.Node) error {
 			cause = fmt.Sprint(n, " is catching up")
 		}
 	}
-	return fmt.Errorf("the move waits for a third replica at site %s, since with two a single fault could freeze the desktop for long: %s", s.Site, cause)
+	return fmt.Errorf("%w at site %s, since with two a single fault could freeze the desktop for long: %s", ErrShortfall, s.Site, cause)
+}
+
+// ShortfallAhead is Shortfall for a move to this site, or inside it to the given node, once the nodes that are up have caught up.
+func (s *State) ShortfallAhead(d *Desktop, to cluster.Node) error {
+	return s.Shortfall(d, slices.DeleteFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
+		return !slices.Contains(d.Copies(), n) && (s.Removing(n) || d.Presence == Resident && n != to)
+	}))
 }
 
 // admit lists the replicas of an inbound attempt: three, or two where Shortfall allows that.

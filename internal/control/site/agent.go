@@ -135,7 +135,8 @@ type Agent struct {
 	space           ledger.Space // as last measured
 	standing        *standing
 	steadiness      steadiness
-	survey          *survey // nil unless one is under way
+	mismatches      map[ledger.Mismatch]bool // that have yet to be heard
+	survey          *survey                  // nil unless one is under way
 
 	announceAlarm *loop.Alarm
 	stalls        stallQueue
@@ -317,6 +318,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.judged(from.Node, msg)
 	case handoff.Closed:
 		a.confirmed(from.Node, msg)
+	case Mismatch:
+		a.mismatched(msg)
+	case MismatchHeard:
+		delete(a.mismatches, msg.Mismatch)
 	case handoff.Vote:
 		a.voted(from, msg)
 	case handoff.Message:

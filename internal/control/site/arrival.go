@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -104,6 +105,20 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 	}
 }
 
+// Hindrance says what keeps this node from taking in a desktop's disk, if that is known.
+func (a *Agent) Hindrance(name string) error {
+	self := a.cfg.Self.Node
+	switch err := cmp.Or(a.failing[name], a.member.DiskError()); {
+	case errors.Is(err, syscall.ENOSPC), err == nil && a.space.Short():
+		return fmt.Errorf("the disk of %s is full; free some space at its site", self)
+	case err != nil:
+		return fmt.Errorf("%s cannot write to its disk: %w", self, err)
+	case !a.Current():
+		return fmt.Errorf("%s is not in touch with a majority of its site", self)
+	}
+	return nil
+}
+
 // mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not.
 func (d *desktop) mayPause(replicas []cluster.Member) error {
 	return cmp.Or(d.Steady(), d.ledger.Shortfall(d.record, ledger.NodesOf(replicas)))
@@ -112,6 +127,9 @@ func (d *desktop) mayPause(replicas []cluster.Member) error {
 // receive takes a message of the attempt. One that has outlasted the freeze, and has not been logged here, is polled at once (S1).
 func (v *arrival) receive(from cluster.Member, msg handoff.Message) {
 	now := v.d.now()
+	if _, sealed := msg.(handoff.Sealed); sealed && v.d.record.KeptBy(v.d.cfg.Self) && (v.d.writer() == nil || !v.d.writer().Level(from)) {
+		return // M4; the peer is asked again
+	}
 	v.party.Receive(now, from, msg)
 	if release, ok := msg.(handoff.Release); ok && v.d.replica != nil && v.d.replica.Stamp().Opened != v.epoch {
 		if v.released = cmp.Or(v.released, now); release.Paused > handoff.MaxFreeze && now.Sub(v.released) > openWithin {

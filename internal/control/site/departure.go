@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
 // ErrStayed wraps the reason for which an attempt left the desktop where it was.
@@ -116,10 +117,25 @@ func (p *Departure) syncDrain() {
 	case !p.frozen || w == nil:
 		p.drained = nil
 		done(nil, ErrStayed)
-	case w.Drained() && d.replica.Usable():
+	case !w.Drained() || !d.replica.Usable():
+	case !p.level(w):
+		d.alarm.In(levelPoll)
+	default:
 		p.drained = nil
 		done(d.replica.Tree(), nil)
 	}
+}
+
+const levelPoll = time.Millisecond
+
+// level reports whether, in a move inside the site, the replicas whose seals READY will count have every write (M4).
+func (p *Departure) level(w *replica.Writer) bool {
+	d, self := p.d, p.d.cfg.Self
+	a := d.record.Attempt
+	return !a.Inbound() || !slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool {
+		spared := m.Node != a.To && d.ledger.Ailing(m.Node) && !d.ledger.Ailing(self.Node)
+		return m != self && !spared && !w.Level(m)
+	})
 }
 
 // Abandon gives the attempt up, unless ownership may already have passed.

@@ -20,7 +20,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	20: handoff.Prepare{}, 21: handoff.Prepared{}, 22: handoff.Decline{}, 23: handoff.Seal{}, 24: handoff.Sealed{},
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
-	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{},
+	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
 
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 48: health.Ping{}, 49: health.Pong{},
 

@@ -70,6 +70,7 @@ type desktop struct {
 type start struct {
 	probe.Event
 	node cluster.Node
+	pid  int
 }
 
 func (w *world) desktop(name string) *desktop {
@@ -110,7 +111,7 @@ func (d *desktop) hear(p probe.Process, e probe.Event) {
 	case e.Kind == probe.Ready:
 		d.ready = true
 	case e.Kind == probe.Started:
-		d.starts = append(d.starts, start{e, p.Node})
+		d.starts = append(d.starts, start{e, p.Node, p.PID})
 		slices.SortFunc(d.starts, func(a, b start) int { return int(a.At - b.At) })
 	case e.Kind == probe.Stopped && e.LeaseExpired:
 		d.expired = e.At

@@ -169,15 +169,29 @@ func TestAMoveIntoASiteWithADeadNodeWaitsForItAndSaysSo(t *testing.T) {
 	d := w.boot("alice", light())
 	revive := w.hit(w.Kill, "south/2")
 	w.alarm(south, "south/2 is silent, and its desktops and replicas go to other nodes")
+	require.Regexp(t, "third replica.*south/2 is down", w.on(desk).run("move", d.name, "south", "--dry-run").stdout)
 	id := request(d, south)
 	d.waits("third replica at site south.*south/2 is down")
 	d.writes()
 	require.Len(t, d.runs(), 1, "it was never paused")
+	require.Contains(t, d.standby(south).GetObstacle(), "south/2 is down", "which 'desktop ready' shows")
 	revive()
 	require.Len(t, d.ends(id, arrived).GetDestinationReplicas(), 3)
 	w.whole()
 	require.Len(t, d.show().GetReplicas(), 3)
 	require.Equal(t, 1, d.judge().CutoversCompared)
+}
+
+func TestASitesDrainPassesOverASiteWithADeadNode(t *testing.T) {
+	w := impatient(t, 3)
+	d := w.boot("alice", light())
+	w.must("prepare", d.name, "south") // so that south is tried first
+	w.hit(w.Kill, "south/2")
+	w.alarm(south, "south/2 is silent")
+	require.Contains(t, w.must("site", "drain", "north"), "north is empty")
+	d.writes()
+	require.Equal(t, west, d.host().Site())
+	require.Zero(t, d.reboots())
 }
 
 func TestDropTheLastReply(t *testing.T) {

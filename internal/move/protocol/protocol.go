@@ -114,6 +114,7 @@ type (
 		Reason string
 		Final  bool
 		Held   bool `cbor:",omitempty"` // by an operator, so a move waits however long it takes
+		Short  bool `cbor:",omitempty"` // with Held: not by an operator, but for want of a third replica
 	}
 
 	// Described answers Describe.

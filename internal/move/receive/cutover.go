@@ -21,7 +21,7 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		beginning := in.hello.Worth >= ledger.Coming && !in.stepped.Load()
 		up := slices.DeleteFunc(d.Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
 		if short := state.Shortfall(d, up); short != nil && (in.local || d.Highest > since || beginning && in.hello.Load) {
-			err = protocol.Refusal{Reason: short.Error(), Held: true}
+			err = protocol.Refusal{Reason: short.Error(), Held: true, Short: true}
 		} else if beginning {
 			err = in.Site.Agent.Steady()
 		}

@@ -31,6 +31,8 @@ const (
 	revalueAfter = time.Hour
 )
 
+var errNotReady = errors.New("its site's ledger or disk is not ready")
+
 // An intake is the receiving end of one session.
 type intake struct {
 	*Receiver
@@ -97,9 +99,14 @@ func (in *intake) run(ctx context.Context) (any, error) {
 }
 
 // place has the site choose the desktop's keeper, and if that is this node, calls placed and waits for its replica.
-func (in *intake) place(ctx context.Context, placed func()) (cluster.Node, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, placeWithin, errors.New("its site's ledger or disk is not ready"))
+func (in *intake) place(ctx context.Context, placed func()) (_ cluster.Node, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, placeWithin, errNotReady)
 	defer cancel()
+	defer func() {
+		if errors.Is(err, errNotReady) {
+			in.Site.Do(func() { err = cmp.Or(in.Site.Agent.Hindrance(in.name), err) })
+		}
+	}()
 	if !in.local {
 		record, err := in.keep(ctx)
 		if err != nil {

@@ -23,6 +23,7 @@ type goal struct {
 	worth float64 // of the copy, to its keeper
 	first bool    // of the desktop's goals, so the shadow follows this one
 	held  string  // why nothing may be sent for now
+	asker policy.Asker
 
 	prospect policy.Prospect // when copying ahead
 }
@@ -40,7 +41,7 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		held = cmp.Or(held, err.Error())
 	}
 	if m := record.Pending(); m != nil {
-		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held}}
+		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m)}}
 	}
 	if state.SlowPort(record.Host.Node) {
 		held = cmp.Or(held, "its host has a slow port")
@@ -50,6 +51,16 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		goals[target{site: p.Site}] = goal{worth: worthOf(p), first: i == 0, held: held, prospect: p}
 	}
 	return goals
+}
+
+func askerOf(m *ledger.Move) policy.Asker {
+	switch {
+	case m.Drain > 0:
+		return policy.ByDrain
+	case m.ByUser:
+		return policy.ByUser
+	}
+	return policy.ByOperator
 }
 
 // worthOf rounds a chance up to a quarter, since each change costs the keeper's ledger an entry.

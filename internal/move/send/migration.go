@@ -50,7 +50,7 @@ func (m *migration) run(ctx, turn context.Context) error {
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
 	t.session.Part()
 	if s.source.Guest() != nil {
-		if err := s.source.Leave(s.mover.ctx, s.mirror.Scanned()[protocol.Memory]); err != nil {
+		if err := s.source.Leave(s.mover.ctx, t.goal.move, s.mirror.Scanned()[protocol.Memory]); err != nil {
 			s.log.Error("cannot audit the memory that the desktop left, or keep it", "error", err)
 		}
 	}

@@ -46,6 +46,7 @@ type sender struct {
 	retries policy.Retries
 	churn   churnMeter
 
+	shortfall   policy.Shortfall
 	checkpoints policy.Checkpoints
 	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
 
@@ -124,7 +125,7 @@ func (s *sender) run() {
 	for wait := time.Duration(0); s.rest(wait); {
 		g, err := s.transfer()
 		if err == nil || g.move != last.move {
-			s.retries = policy.Retries{}
+			s.retries, s.shortfall = policy.Retries{}, policy.Shortfall{}
 			s.route.Relent()
 		}
 		switch last = g; {
@@ -143,10 +144,11 @@ func (s *sender) run() {
 // failed returns how soon to try again.
 func (s *sender) failed(g goal, err error) time.Duration {
 	failure, outcome := policy.Broken, ledger.Failed
-	if r, _ := errors.AsType[protocol.Refusal](err); r.Held {
-		failure = policy.Held
-	} else if r.Final {
+	switch r, _ := errors.AsType[protocol.Refusal](err); {
+	case s.shortfall.Outlasts(time.Now(), r.Short && g.move != "", g.asker), r.Final:
 		failure, outcome = policy.Declined, ledger.Refused
+	case r.Held:
+		failure = policy.Held
 	}
 	sent := s.tracker.update(func(*Progress) {}).BytesSent
 	if g.move == "" {

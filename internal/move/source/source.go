@@ -189,10 +189,16 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 
 // Leave follows a move away. It audits the paused memory in full against the tree that the cutover
 // checked, since a tree misses what the tracker missed, and leaves that memory behind as a standby.
-func (s *Source) Leave(ctx context.Context, sent *hashtree.Tree) error {
+func (s *Source) Leave(ctx context.Context, moveID string, sent *hashtree.Tree) error {
 	actual, err := s.guest.Audit()
 	if err != nil {
 		return err
+	}
+	if actual.Root() != sent.Root() {
+		s.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", s.Record.Name, "move", moveID)
+		s.cfg.Site.Do(func() {
+			s.cfg.Site.Agent.ReportMismatch(ledger.Mismatch{Name: s.Record.Name, MoveID: moveID, Memory: actual.Root()})
+		})
 	}
 	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {
 		hashes, content, err := s.read(ctx, protocol.Memory, numbers)
@@ -201,9 +207,6 @@ func (s *Source) Leave(ctx context.Context, sent *hashtree.Tree) error {
 		}
 		s.shadow.Put(numbers, hashes, content)
 		page.Return(content)
-	}
-	if actual.Root() != sent.Root() {
-		return errors.New("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write")
 	}
 	return nil
 }

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// A write to the paused memory that comes after the last scan is one that the tracker has missed, whichever that is.
+func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("alice", light())
+	files, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", d.runs()[0].pid))
+	require.NoError(t, err)
+	d.trap("send Release", nil, func(step) {
+		for _, name := range files {
+			target, _ := os.Readlink(name)
+			if info, err := os.Stat(name); err == nil && strings.Contains(target, "driftdesk-memory") && info.Size() > mib {
+				f, err := os.OpenFile(name, os.O_RDWR, 0)
+				if assert.NoError(t, err) {
+					_, err = f.WriteAt([]byte("missed"), info.Size()-page.Size)
+					assert.NoError(t, err)
+					f.Close()
+				}
+			}
+		}
+	})
+	id := request(d, south)
+	w.alarm(south, "memory that was not the source's.*: alice")
+	require.Regexp(t, `checksums +DIFFER`, w.must("move", "watch", "alice"))
+	require.Contains(t, d.follow(id).GetReason(), "missed a write")
+	require.Contains(t, w.must("events", "--action", "move.mismatch"), "alice")
+}

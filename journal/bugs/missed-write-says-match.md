@@ -1,0 +1,14 @@
+# A move whose tracker had missed a write still said that its checksums matched
+
+**Found by** the review of cf2d4c0.
+
+**How it showed.** The source hashes the whole memory after a move. If that differed from what was sent, it logged "cannot audit the memory", and nothing else followed. No trigger is known in today's guests.
+
+**Cause.** The move's record has left with the desktop by then.
+
+**Fix.** The source sends the true hash after the desktop, through any sites that it has gone on to, until a ledger has it. The move then shows `DIFFER` and a reason, with a `move.mismatch` event and an alarm for a day.
+The move cannot be prevented, since a full hash of 8 GiB does not fit a freeze. `driftdesk move` has returned before the hash is done, and so has printed "match".
+
+**Cost.** A ledger command of protocol version 3. The source keeps the news in memory, so a restart of its daemon before the other site answers leaves only the log.
+
+**Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` in lab/e2e.
