@@ -139,7 +139,9 @@ func TestAFullDisk(t *testing.T) {
 		d := w.boot(newName(), light())
 		free := w.hit(w.FillDisk, w.Nodes(south)...)
 		id := request(d, south)
-		w.eventually(func(c *assert.CollectT) { assert.Regexp(c, "is full|no space left", d.show().GetMoves()[0].GetReason()) })
+		w.eventually(func(c *assert.CollectT) {
+			assert.Regexp(c, "is full|no space left", d.show().GetMoves()[0].GetReason())
+		})
 		d.writes()
 		free()
 		// The move waits if south's ledger could not record that its disks were full, and is refused if it could.
