@@ -117,7 +117,7 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a reboot for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 21_000); r.reboot(20_300) }, []Rule{Memory}},
 		{"a reboot for a short pause", func(r R) { r.fault(Pause, "b/1", 20_000, 22_000); r.reboot(23_000) }, []Rule{Memory}},
 		{"a reboot for a long pause", func(r R) { r.fault(Pause, "b/1", 20_000, 26_000); r.reboot(26_000) }, nil},
-		{"a reboot for a sick host", func(r R) { r.fault(LossyPort, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Memory}},
+		{"a reboot for a sick host", func(r R) { r.fault(LossyPort, "b/1", 20_000, 30_000); r.reboot(26_000) }, []Rule{Freeze, Memory}},
 		{"a reboot is not told", func(r R) { r.crash(); r.Notices = r.Notices[:1] }, []Rule{Connection}},
 		{"a reboot is made up", func(r R) { r.Notices = append(r.Notices, Notice{Desktop: "d", Service: KV, Text: "it has rebooted"}) }, []Rule{Connection}},
 		{"a connection ends with no reboot", func(r R) { r.Exchanges[200].Err, r.Exchanges[201].Number = "reset", 1; r.Exchanges = r.Exchanges[:202] }, []Rule{Connection}},
@@ -129,6 +129,9 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a freeze is reported as shorter", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(100 * ms) }) }, []Rule{Reports}},
 		{"a freeze is reported as longer", func(r R) { r.move(func(m *Move) { m.Freeze = Duration(400 * ms) }) }, []Rule{Reports}},
 		{"a freeze follows a pause of its source", func(r R) { r.fault(Pause, "a/1", 9998, 12_000); r.freeze(12_100); r.report(100) }, nil},
+		{"a long freeze at a starved source", func(r R) { r.fault(Starve, "a/1", 5000, 15_000); r.freeze(10_700) }, []Rule{Freeze}},
+		{"a long freeze at a lossy port", func(r R) { r.fault(LossyPort, "b/1", 5000, 15_000); r.freeze(10_700) }, []Rule{Freeze}},
+		{"a starved host reports too short a freeze", func(r R) { r.fault(Starve, "b/1", 5000, 15_000); r.freeze(10_360); r.report(210) }, []Rule{Reports}},
 		{"a freeze leaves out a pause within it", func(r R) { r.fault(Pause, "a/1", 10_050, 12_000); r.freeze(12_100); r.report(100) }, []Rule{Reports}},
 		{"a stall is not reported", func(r R) { r.crash(); r.shown().Stalls = nil }, []Rule{Reports}},
 		{"short stalls push out a reboot", func(r R) {

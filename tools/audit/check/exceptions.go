@@ -57,7 +57,7 @@ func (t *trial) excuse(s history.Stop) excuse {
 	for _, f := range early {
 		switch {
 		case s.From > f.To+retryLimit:
-		case t.strikesOwner(f, s) && f.Kind != history.SlowDisk:
+		case t.strikesOwner(f, s) && !f.Kind.Sickens():
 			return excuse{"a fault at the owner", t.recovered(f)}
 		case t.inDoubt(f, s):
 			return excuse{"a cutover in doubt", t.recovered(f)}

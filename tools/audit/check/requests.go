@@ -247,9 +247,9 @@ func (t *trial) cutover(r *request, s history.Stop) {
 	if t.Role == history.Large && !slices.ContainsFunc(t.requests, func(other *request) bool { return other.To == r.To && other.span().Widen(grain).Holds(s.Found) }) {
 		t.Counts["moves into a process that was loaded ahead"]++
 	}
-	// A pause of the new host, or one of the old that came first, can join a second stop to the freeze. If that is long, it must be reported as a stall.
+	// A pause of the new host's machine just after the resume, or one of the old that came first, joins a second stop to the freeze. If that is long, it must be reported as a stall.
 	joined := slices.ContainsFunc(t.faultsIn(s.Span), func(f history.Fault) bool {
-		return (f.Kind == history.Pause || f.Kind == history.Starve) && f.Strikes(s.Came) || f.Kind == history.Pause && f.Strikes(s.Left) && f.From <= s.From
+		return f.Kind == history.Pause && (f.Strikes(s.Came) || f.Strikes(s.Left) && f.From <= s.From)
 	})
 	if told := time.Duration(r.Freeze); told > 0 && (told < s.Length()-grain && !joined || told > s.AtMost.Length()+transit) {
 		t.violate(history.Reports, s.From, "%s reports a freeze of %v, but it stopped for %v%s", r.ID, told, s, t.describe(s.Span))
