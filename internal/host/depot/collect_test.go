@@ -84,3 +84,19 @@ func TestAReaderDoesNotBringBackAnErasedLayer(t *testing.T) {
 	_, err = host.Image(t.Context(), layers)
 	require.NoError(t, err, "the same disk has been imported again")
 }
+
+func TestALayerStaysWhileACopyThatIsSetAsideMayNeedIt(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	aside, unknown := layers, false
+	c := &Maintainer{Care: Care{Log: quiet, Read: reading(nil), Aside: func() ([]page.Hash, bool) { return aside, unknown }}, depot: shelves[0].Depot}
+	survives := func() bool {
+		c.sweep(t.Context(), nil, time.Now().Add(time.Hour))
+		return shelves[0].Has(layers[0])
+	}
+	require.NoError(t, c.Erase(t.Context(), layers[0]))
+	require.True(t, survives())
+	aside, unknown = nil, true
+	require.True(t, survives(), "the copy has no label")
+	unknown = false
+	require.False(t, survives())
+}

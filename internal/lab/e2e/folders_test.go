@@ -69,6 +69,15 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	require.NotContains(t, w.must("node", "export", folders[0], file), "damaged")
 	require.Equal(t, disk.want, w.read(file))
 
+	moved := filepath.Join(t.TempDir(), "a", "b")
+	require.NoError(t, os.CopyFS(moved, os.DirFS(folders[0])))
+	require.Contains(t, w.on(desk).run("node", "export", moved, file+"2").stderr, "--layers")
+	w.must("node", "export", moved, file+"2", "--layers", host.LayersDir())
+	require.Equal(t, disk.want, w.read(file+"2"))
+	require.NoError(t, os.Remove(filepath.Join(moved, "label")))
+	w.must("node", "export", moved, file+"3", "--image", filepath.Join(w.dir, "base.raw"))
+	require.Equal(t, disk.want, w.read(file+"3"))
+
 	for _, name := range w.Nodes(north) {
 		require.NoError(t, os.RemoveAll(filepath.Join(w.nodes[name].DataDir, "aside")))
 	}
