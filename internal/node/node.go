@@ -64,7 +64,7 @@ type node struct {
 	fail     context.CancelCauseFunc
 	started  time.Time
 	disk     *metrics.Disk
-	boots    *pace.Gate
+	boots    *pace.Boots
 	reserve  *reserve.Reserve
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 }
 
 func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) (err error) {
-	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewGate(bootWork), disk: metrics.NewDisk(vfs.OS)}
+	n := &node{cfg: cfg, log: log, hook: hook, started: time.Now(), boots: pace.NewBoots(pace.Bursts), disk: metrics.NewDisk(vfs.OS)}
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}

@@ -24,6 +24,9 @@ const (
 	// A disk that nothing casts doubt on is probed this often.
 	probeEvery = 2 * time.Second
 
+	// ProbedWithin is the longest from one probe of a sound disk to the next.
+	ProbedWithin = probeEvery + tick
+
 	// A disk that has been slow is probed with several syncs in a row, since one that allows few operations a second is quick when idle.
 	burst = 4
 

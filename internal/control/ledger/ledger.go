@@ -67,6 +67,9 @@ type batch struct {
 
 	// Also in batch 0: its node has restarted, and so has every other that it has heard from (N4).
 	Cold bool `cbor:",omitempty"`
+
+	// Also in batch 0: about when the node stopped running desktops in its last incarnation, if it knows.
+	Stopped time.Time `cbor:",omitzero"`
 }
 
 // Config says what a Ledger works with.
@@ -76,6 +79,7 @@ type Config struct {
 	Release string
 	Memory  int64
 	Sites   []cluster.Site
+	Stopped time.Time // as in a batch
 	Loop    loop.Loop
 
 	// Submit offers an entry to the log, which may lose it.
@@ -123,7 +127,7 @@ func (l *Ledger) Joined() uint64 {
 func (l *Ledger) Join(met ...cluster.Member) {
 	if l.Joined() == 0 {
 		cold := !slices.ContainsFunc(append(met, l.cfg.Self), func(m cluster.Member) bool { return l.Member(m.Node) == m })
-		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold})
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold, Stopped: l.cfg.Stopped})
 	}
 }
 

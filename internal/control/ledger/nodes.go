@@ -74,6 +74,8 @@ func (t *txn) join(b batch) {
 	since := t.now
 	if old.Health > Up {
 		since = old.Heard
+	} else if t.Guarded() && !b.Stopped.IsZero() && b.Stopped.Before(since) { // nobody could mark it down, as in a power cut
+		since = b.Stopped
 	}
 	t.relieve(t.by.Node)
 	t.touch(t.by.Node, func(d *Desktop) {

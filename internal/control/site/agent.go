@@ -108,6 +108,7 @@ type Agent struct {
 	joined uint64     // the index at which this daemon joined; it does nothing before
 	lease  clock.Time // its end
 
+	stopped     time.Time  // as the last daemon left it
 	passed      clock.Time // the end of the lease that was last passed on to the desktops
 	leasedSince clock.Time // without a lapse
 	reporting   bool       // the file system's space
@@ -158,8 +159,9 @@ func Open(cfg Config) (*Agent, error) {
 	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
 	a.loans.lent = map[string]*loan{}
+	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
-		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
+		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
 		Changed: a.changed,
 	})

@@ -2,13 +2,16 @@ package site
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -18,11 +21,15 @@ type vitals struct {
 	*Agent
 	monitor   *health.Monitor
 	proposing bool
-	unchecked []string // desktops, in this round
+	leasedAt  atomic.Int64 // for the probe
+	unchecked []string     // desktops, in this round
 }
 
 func startVitals(a *Agent) *vitals {
 	v := &vitals{Agent: a}
+	if !a.stopped.IsZero() { // in case this daemon stops before it has joined
+		v.leasedAt.Store(a.stopped.Add(-health.ProbedWithin).UnixNano())
+	}
 	v.monitor = health.Start(health.Config{
 		Loop: cmp.Or(a.cfg.LeaseLoop, a.cfg.Loop), Send: a.Send, Partners: v.partners, Sync: v.sync, Waiting: v.waiting, Report: v.report,
 		Space: func() ledger.Space { return a.space },
@@ -61,17 +68,32 @@ func (v *vitals) partners() []cluster.Node {
 	return nodes[:min(len(nodes), health.Partners)]
 }
 
+// The probe's file begins with the date at which the node last held its lease, in Unix nanoseconds, or zero.
+func probePath(dir string) string { return path.Join(dir, "probe") }
+
+// lastStopped returns the latest date at which an earlier daemon can have held the lease, or zero. It blocks.
+func lastStopped(cfg Config) time.Time {
+	content, _ := vfs.ReadFile(cfg.FS, probePath(cfg.Dir))
+	if len(content) != page.Size || binary.LittleEndian.Uint64(content) == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(binary.LittleEndian.Uint64(content))).Add(health.ProbedWithin).UTC()
+}
+
 // sync blocks. A disk that fails is reported by those who need it.
 func (v *vitals) sync() {
-	name := path.Join(v.cfg.Dir, "probe")
+	name := probePath(v.cfg.Dir)
 	f, err := v.cfg.FS.Open(name)
 	if err != nil {
 		if f, err = v.cfg.FS.Create(name); err != nil {
 			return
 		}
+		_ = v.cfg.FS.SyncDir(v.cfg.Dir)
 	}
 	defer f.Close()
-	if _, err := f.WriteAt(make([]byte, page.Size), 0); err == nil {
+	content := make([]byte, page.Size)
+	binary.LittleEndian.PutUint64(content, uint64(v.leasedAt.Load()))
+	if _, err := f.WriteAt(content, 0); err == nil {
 		_ = f.Sync()
 	}
 }
@@ -86,6 +108,9 @@ func (v *vitals) waiting() (longest time.Duration) {
 }
 
 func (v *vitals) report(ailment ledger.Ailment) {
+	if v.Current() {
+		v.leasedAt.Store(v.cfg.Loop.Wall().UnixNano())
+	}
 	if v.joined == 0 || v.ledger.Version < ledger.AilmentsSince {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,9 @@ const (
 	// maxUnacked is the most bytes that wait for an acknowledgement. It keeps a deep queue from
 	// looking like a peer that has fallen behind, and is all that a freeze can have to drain.
 	maxUnacked = replica.MaxBacklog / 4
+
+	// alone is the most bytes that a disk may be writing without waiting for other disks' bursts.
+	alone = 256 << 10
 )
 
 // A Disk is an nbd.Device. Once its epoch is over, requests fail with nbd.ErrDisconnect.
@@ -50,6 +54,8 @@ type Disk struct {
 	user  User
 	locks rangeLock
 	room  *semaphore.Weighted // of maxUnacked
+
+	writing atomic.Int64 // the bytes that have room
 }
 
 // A User is who a disk is opened for.
@@ -198,6 +204,14 @@ func (d *Disk) writeSome(ctx context.Context, first page.Number, buf []byte) err
 		return err
 	}
 	defer d.room.Release(int64(len(buf)))
+	defer d.writing.Add(-int64(len(buf)))
+	if d.writing.Add(int64(len(buf))) > alone {
+		leave, err := pace.Bursts.Enter(ctx, int64(len(buf)))
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	return d.commit(len(buf)/page.Size, partBlocks, func(from, to int) []store.Block {
 		blocks := make([]store.Block, 0, to-from)
 		for i := from; i < to; i++ {

@@ -131,7 +131,7 @@ func (n *network) hop(from, to *node, msg any, arrive func()) {
 
 func (n *network) latency(from, to *node) time.Duration {
 	if from.site == to.site {
-		return n.w.between(50*time.Microsecond, 500*time.Microsecond)
+		return from.portDelay + n.w.between(50*time.Microsecond, 500*time.Microsecond)
 	}
 	return n.w.between(n.nearest, maxRoundTrip) / 2
 }

@@ -39,6 +39,7 @@ type node struct {
 
 	diskFault  memfs.Hook    // may be nil
 	diskDelay  time.Duration // added to every job that syncs
+	portDelay  time.Duration // added to what it sends inside its site
 	rolledBack bool          // to a disk that may hold what it had erased
 	skew       time.Duration // of its date
 	trouble    trouble

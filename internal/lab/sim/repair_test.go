@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -91,4 +92,59 @@ func TestAFailoverSaysWhenItMayHaveLostWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
+	const dark = time.Minute
+	outage := func(s stage, crashed ...cluster.Node) time.Duration {
+		s.stormy = true
+		s.run(soon)
+		for _, name := range crashed {
+			s.node(name).crash()
+		}
+		s.run(dark)
+		s.rest()
+		i := slices.IndexFunc(s.d.record.Stalls, func(stall ledger.Stall) bool { return stall.Rebooted })
+		return s.d.record.Stalls[i].Length
+	}
+	for name, crashed := range map[string][]cluster.Node{"a power cut": {"a/1", "a/2", "a/3"}, "two nodes": {"a/1", "a/2"}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) { require.InDelta(s, dark+soon, outage(s, crashed...), float64(soon)) })
+		})
+	}
+	t.Run("a host that returns after the others", func(t *testing.T) {
+		var length time.Duration
+		playOn(t, large, 1, func(s stage) {
+			s.d.move("a/4")
+			late := s.runsOn("a/4", 2*soon)
+			s.rest()
+			s.stormy = true
+			var voters []*fault
+			for _, n := range s.site("a") {
+				if f := n.crash(); n != late {
+					voters = append(voters, f)
+				}
+			}
+			s.run(dark)
+			for _, f := range voters {
+				f.heal()
+			}
+			s.run(soon)
+			s.rest()
+			length = s.d.record.Stalls[len(s.d.record.Stalls)-1].Length
+		})
+		openbug.Shows(t, "reboot-length-too-short", func(t openbug.T) { require.Greater(t, length, dark-soon) })
+	})
+}
+
+func TestDesktopsAreMovedOffASlowPort(t *testing.T) {
+	var host cluster.Node
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, 1, func(s stage) {
+		s.stormy = true
+		s.node("a/1").portDelay = 100 * time.Millisecond
+		s.until("the site notices", noticedWithin, func() bool { return s.ailment("a/1").Cause == ledger.Delayed })
+		s.run(time.Minute)
+		host, s.node("a/1").portDelay = s.d.record.Host.Node, 0
+	})
+	openbug.Shows(t, "slow-port-never-drained", func(t openbug.T) { require.NotEqual(t, cluster.Node("a/1"), host) })
 }

@@ -1,0 +1,26 @@
+# Running desktops waited for their disks while many others booted
+
+**Found by** the review of cf2d4c0.
+
+**How it showed.** 80 desktops that booted at one site, and each wrote 48 MiB, made writes wait up to 0.9 s with no fault.
+
+**Cause.** Each desktop could have 8 MiB in flight, on cores and on one connection to each peer that all share. The gate for boots let all of them through before any write had waited, and none waited over 10 s.
+
+**Fix.** Bursts of writes share a window of 16 MiB, which a write that comes alone passes. A boot waits until that window is calm, and two at a time may be too young to have shown in it.
+Each row is one run of the review's scenario on six cores of a busy machine, with the lab's own pacing taken out.
+
+| Build | Waits over 500 ms | All had booted after |
+|---|---|---|
+| Before | 657 | 13 s |
+| The window, and ten boots a second | 456 | 11 s |
+| Three places for young boots | 141 | 12 s |
+| Two places, and a calm that has lasted 100 ms | 13 | 11 s |
+| Calm at a quarter of the window, two runs | 8 and 29 | 11 s |
+
+In the last row, all the waits that the lab printed, 8 and 10, came as it read all 80 disks back at once, and none as they booted.
+
+**Cost.** A node boots at most five desktops a second. A write in a burst takes a timer and two locks.
+
+**Left as it was.** Reads are not paced, and reboots after a fault wait for no turn. The lab still paces its set-up, since its nodes share one machine's cores and each sees only its own load.
+
+**Test.** `internal/base/pace/burst_test.go`, which models the crowd.
