@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 // An armed connection gives its local client an error when it is closed, even by the death of this process.
@@ -19,6 +21,9 @@ type armed interface {
 
 	// rearm undoes the latter.
 	rearm()
+
+	// gone reports whether the client is known to have closed its socket, and not just its own half.
+	gone() bool
 }
 
 func arm(conn net.Conn) armed {
@@ -27,7 +32,10 @@ func arm(conn net.Conn) armed {
 		c.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0) })
 		return c
 	}
-	c := armedTCP{conn}
+	c := armedTCP{Conn: conn}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		c.Conn = &hangup.TCP{TCPConn: tcp}
+	}
 	c.rearm()
 	return c
 }
@@ -35,12 +43,15 @@ func arm(conn net.Conn) armed {
 type armedTCP struct{ net.Conn }
 
 func (c armedTCP) linger(seconds int) {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(*hangup.TCP); ok {
 		_ = tcp.SetLinger(seconds) // fails only if it is closed already
 	}
 }
 
 func (c armedTCP) rearm() { c.linger(0) }
+
+// gone relies on keep-alives, which the client's kernel answers with a reset about a minute after a close.
+func (c armedTCP) gone() bool { return hangup.Seen(c.Conn) }
 
 func (c armedTCP) complete() {
 	c.linger(-1)
@@ -108,6 +119,8 @@ func (c *armedUnix) complete() {
 	})
 	closeWrite(c.UnixConn)
 }
+
+func (c *armedUnix) gone() bool { return hangup.Seen(c.UnixConn) }
 
 // rearm has nothing to do: the client's next write fails.
 func (*armedUnix) rearm() {}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,26 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 func TestAUnixClientThatHasSentNothingIsReset(t *testing.T) {
 	err := endOf(t, "unix", false)
 	openbug.Shows(t, "unix-socket-never-reset", func(t openbug.T) { require.ErrorIs(t, err, syscall.ECONNRESET) })
+}
+
+func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {
+	for network, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
+		listener, err := net.Listen(network, address)
+		require.NoError(t, err)
+		defer listener.Close()
+		client, err := net.Dial(network, listener.Addr().String())
+		require.NoError(t, err)
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		defer accepted.Close()
+		local := arm(accepted)
+		closeWrite(client)
+		require.NoError(t, relay(io.Discard, local))
+		require.False(t, local.gone())
+		if tcp, ok := client.(*net.TCPConn); ok {
+			require.NoError(t, tcp.SetLinger(0)) // which spares the wait for a keep-alive
+		}
+		require.NoError(t, client.Close())
+		require.Eventually(t, local.gone, time.Minute, time.Millisecond)
+	}
 }

@@ -13,6 +13,9 @@ import (
 // lastWordsWithin is how long a local client has to close a connection that the service has closed.
 const lastWordsWithin = 10 * time.Second
 
+// lookEvery is how often a local client that has ended its data is looked for. A service has as long to take the last of that.
+const lookEvery = 5 * time.Second
+
 // Serve joins each connection that the listener takes to a new one to the service, until ctx or the Session ends.
 // It then closes the listener and the connections, and returns the Session's Err, which is nil if ctx ended.
 func (s *Session) Serve(ctx context.Context, listener net.Listener, service string) error {
@@ -67,7 +70,9 @@ func (s *Session) join(ctx context.Context, local armed, service string) error {
 	sending.Go(func() {
 		switch unsent = relay(remote, local); {
 		case unsent == nil:
-			closeWrite(remote)
+			if closeWrite(remote); !isPort && leaves(local, answered) { // a silent service would keep its place for ever
+				remote.Close()
+			}
 		case isLocal(unsent):
 			abort()
 		case !isPort: // closing a socket with input unread would destroy the service's last words
@@ -91,6 +96,20 @@ func (s *Session) join(ctx context.Context, local armed, service string) error {
 		return nil
 	}
 	return err
+}
+
+// leaves waits for a local client that has ended its data to go altogether, and reports whether it does before it has its answer.
+func leaves(local armed, answered <-chan struct{}) bool {
+	for ticks := time.Tick(lookEvery); ; {
+		select {
+		case <-answered:
+			return false
+		case <-ticks:
+			if local.gone() {
+				return true
+			}
+		}
+	}
 }
 
 // relay is io.Copy without the short cuts of a socket, which would pass the other side's errors off as its own.

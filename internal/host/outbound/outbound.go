@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 const (
@@ -67,6 +68,22 @@ type Config struct {
 type server struct {
 	Config
 	complaints *rate.Limiter
+	flows      *tally
+}
+
+// A tally counts each guest's flows. Its supervisor does too, but is the first to forget one.
+type tally struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (t *tally) add(guest string, change int) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.counts[guest] += change; t.counts[guest] == 0 {
+		delete(t.counts, guest)
+	}
+	return t.counts[guest]
 }
 
 // Serve takes supervisors' requests, as package guestnet describes them, until ctx ends. Then it resets every connection.
@@ -74,7 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if cfg.Allow == nil {
 		cfg.Allow = []config.Target{{Public: true}}
 	}
-	s := server{cfg, rate.NewLimiter(1, 10)}
+	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[string]int{}}}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -114,6 +131,10 @@ func (s server) serve(ctx context.Context, stream net.Conn) {
 		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
 	to, err := s.destination(ctx, q.To)
+	defer s.flows.add(q.Guest, -1)
+	if s.flows.add(q.Guest, 1) > guestnet.MaxFlows {
+		err = fmt.Errorf("it has %d already", guestnet.MaxFlows)
+	}
 	if err != nil {
 		if s.complaints.Allow() {
 			s.Log.Info("refused a guest's outward connection", "desktop", desktop, "to", q.To, "reason", err)
@@ -190,12 +211,12 @@ func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (_ net
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		// These fail only for a socket that is closed.
 		_, _, _ = tcp.SetLinger(0), tcp.SetReadBuffer(socketBuffer), tcp.SetWriteBuffer(socketBuffer)
-		return tcpSocket{tcp}, abort, nil
+		return tcpSocket{&hangup.TCP{TCPConn: tcp}}, abort, nil
 	}
 	return socket, abort, nil
 }
 
 // A tcpSocket is reset unless it is closed by this Close, so also when the daemon crashes.
-type tcpSocket struct{ *net.TCPConn }
+type tcpSocket struct{ *hangup.TCP }
 
 func (s tcpSocket) Close() error { return errors.Join(s.SetLinger(-1), s.TCPConn.Close()) }

@@ -2,12 +2,17 @@ package guestnet
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"sync"
+	"syscall"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 // A guest's supervisor asks its daemon for each outward connection on a stream of its own. Its first chunk is a Request, in package wire's
@@ -29,6 +34,14 @@ const (
 	idleDNS = 5 * time.Second
 )
 
+const (
+	// lookEvery is how often a relay that cannot write looks whether its stream has been closed.
+	lookEvery = time.Second
+
+	// orphanFor is how long data that is whole waits to be taken, once its sender has gone.
+	orphanFor = 5 * time.Minute
+)
+
 // relayBuffer is the most of a TCP connection that goes in one chunk.
 const relayBuffer = 16 << 10
 
@@ -41,27 +54,48 @@ type Relay struct {
 	// Abort ends Socket so that its peer sees an error.
 	Abort func()
 
+	// Lost, unless it is nil, tells once that Socket's peer has gone: with nil if that had ended its data.
+	Lost <-chan error
+
 	// Sending and Received, unless they are nil, may hold up or refuse so many bytes on their way to Socket, and from it.
 	Sending, Received func(size int) error
 }
 
-// Run returns once both directions have ended, or either has failed. It closes both connections.
+// Run returns once both directions have ended, or have nobody left to deliver to, or either has failed. It closes both connections.
 func (r Relay) Run() {
-	ended := make(chan error, 2)
-	go func() { ended <- r.send() }()
-	go func() { ended <- r.receive() }()
-	for range 2 {
-		if <-ended != nil {
+	var directions sync.WaitGroup
+	defer directions.Wait()
+	defer r.Stream.Close()
+	defer r.Socket.Close()
+	sent, received := make(chan error, 1), make(chan error, 2)
+	directions.Go(func() { received <- r.receive() })
+	directions.Go(func() {
+		err := r.send()
+		if sent <- err; err == nil {
+			_, _ = r.Stream.Read(make([]byte, 1)) // nothing follows the end of the data, so this returns when the stream does
+			received <- nil
+		}
+	})
+	for sending, receiving := true, true; sending || receiving; {
+		var err error
+		select {
+		case err = <-sent:
+			sending = false
+		case err = <-received:
+			receiving = false
+		case err = <-r.Lost:
+			sending = false
+			_ = r.Stream.SetWriteDeadline(time.Now().Add(orphanFor)) // Write meets any error
+		}
+		if err != nil {
 			r.Abort()
-			r.Stream.Close()
+			return
 		}
 	}
-	r.Socket.Close()
-	r.Stream.Close()
 }
 
 func (r Relay) send() error {
-	in, buffer := bufio.NewReader(r.Stream), r.buffer()
+	in, buffer := &input{stream: r.Stream, Reader: bufio.NewReader(r.Stream)}, r.buffer()
 	for {
 		chunk, err := ReadChunk(in, buffer)
 		if err == nil && r.Sending != nil {
@@ -74,9 +108,47 @@ func (r Relay) send() error {
 			return half.CloseWrite()
 		}
 		r.touch()
-		if _, err := r.Socket.Write(chunk); err != nil {
+		if err := r.write(chunk, in); err != nil {
 			return err
 		}
+	}
+}
+
+// write waits for a peer that takes nothing for as long as the other waits too.
+func (r Relay) write(chunk []byte, in *input) error {
+	for taken := time.Now(); ; {
+		_ = r.Socket.SetWriteDeadline(time.Now().Add(lookEvery)) // Write meets any error
+		n, err := r.Socket.Write(chunk)
+		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || errors.Is(err, syscall.ETIMEDOUT) {
+			return err
+		}
+		if chunk = chunk[n:]; n > 0 {
+			taken = time.Now()
+		}
+		if in.look(); in.closed && (!in.whole || time.Since(taken) > orphanFor) {
+			return err
+		}
+	}
+}
+
+// An input is the reading half of a stream.
+type input struct {
+	io.Reader
+	stream net.Conn
+	closed bool // by the other end
+	whole  bool // and after the end of its data
+}
+
+// look is called between chunks. What is left of a stream that has been closed is no more than its socket holds.
+func (in *input) look() {
+	if in.closed || !hangup.Seen(in.stream) {
+		return
+	}
+	rest, _ := io.ReadAll(in.Reader) // an error leaves it without an end
+	in.Reader, in.closed = bytes.NewReader(rest), true
+	for len(rest) >= ChunkHead && !in.whole {
+		in.whole = ChunkSize(rest) == 0
+		rest = rest[min(ChunkHead+ChunkSize(rest), len(rest)):]
 	}
 }
 

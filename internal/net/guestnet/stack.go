@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -122,8 +124,11 @@ func (s *Stack) Dial(ctx context.Context, port uint16) (*Conn, error) {
 		return NewConn(&events, endpoint), nil
 	}
 	endpoint.Close()
-	if _, refused := err.(*tcpip.ErrConnectionRefused); refused {
+	switch err.(type) {
+	case *tcpip.ErrConnectionRefused:
 		return nil, syscall.ECONNREFUSED
+	case *tcpip.ErrTimeout:
+		return nil, syscall.ETIMEDOUT
 	}
 	return nil, errors.New(err.String())
 }
@@ -132,11 +137,13 @@ func (s *Stack) Dial(ctx context.Context, port uint16) (*Conn, error) {
 type Conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	events   *waiter.Queue
+	ended    atomic.Bool // its own data
 }
 
 // NewConn takes over an endpoint that is connected.
 func NewConn(events *waiter.Queue, endpoint tcpip.Endpoint) *Conn {
-	return &Conn{gonet.NewTCPConn(events, endpoint), endpoint}
+	return &Conn{TCPConn: gonet.NewTCPConn(events, endpoint), endpoint: endpoint, events: events}
 }
 
 // Read never takes a reset for the end of the data. gVisor reports a reset only once, which may be to a Write.
@@ -146,6 +153,30 @@ func (c *Conn) Read(p []byte) (int, error) {
 		err = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
 	}
 	return n, err
+}
+
+// CloseWrite ends this side's data.
+func (c *Conn) CloseWrite() error {
+	c.ended.Store(true)
+	return c.TCPConn.CloseWrite()
+}
+
+// Watch returns a Relay's Lost, which works until stop is called.
+func (c *Conn) Watch() (_ <-chan error, stop func()) {
+	lost := make(chan error, 1)
+	var once sync.Once
+	look := func(waiter.EventMask) {
+		switch state := tcp.EndpointState(c.endpoint.State()); {
+		case state == tcp.StateError:
+			once.Do(func() { lost <- syscall.ECONNRESET })
+		case state == tcp.StateClose && !c.ended.Load(): // by a reset that followed the end of the data
+			once.Do(func() { lost <- nil })
+		}
+	}
+	entry := waiter.NewFunctionEntry(waiter.EventHUp|waiter.EventErr, look)
+	c.events.EventRegister(&entry)
+	look(0)
+	return lost, func() { c.events.EventUnregister(&entry) }
 }
 
 // Reset ends the connection so that the other end sees an error.

@@ -60,7 +60,7 @@ func (d *Dialer) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn, err := a.dial(ctx, port)
+		conn, err := persist(func() (net.Conn, error) { return a.dial(ctx, port) })
 		switch {
 		case err == nil:
 			return conn, nil
@@ -70,6 +70,17 @@ func (d *Dialer) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 			return nil, fmt.Errorf("connect to port %d: %w", port, err)
 		}
 	}
+}
+
+// persist makes a handshake again that has timed out. Together they outlast the silence of a desktop, after which the attachment ends.
+func persist(dial func() (net.Conn, error)) (conn net.Conn, err error) {
+	const handshakeLasts = 2 * time.Minute // in gVisor
+	for range session.Timeout/handshakeLasts + 1 {
+		if conn, err = dial(); !errors.Is(err, syscall.ETIMEDOUT) {
+			break
+		}
+	}
+	return conn, err
 }
 
 func (d *Dialer) attach(ctx context.Context) (_ *attachment, err error) {

@@ -13,6 +13,7 @@ import (
 const (
 	maxClients = 8
 	queueSize  = 256 << 10
+	maxSpares  = 1024 // for each client
 
 	// Clients take the last numbers of the subnet in turn, so that a new one seldom meets the connections of one that has gone.
 	firstHost, hosts = 100, 155
@@ -54,7 +55,7 @@ func (l *LAN) Serve(conn Conn) {
 	}
 	i := int(state[0] - 1)
 	if ok := l.takeInput(conn, s.clients[i].address()); !ok || conn.Ended() {
-		s.clients[i] = client{}
+		s.clients[i], l.spares[i] = client{}, nil
 		conn.Close()
 		return
 	}
@@ -64,6 +65,12 @@ func (l *LAN) Serve(conn Conn) {
 		if c.head, c.size = (c.head+n)%queueSize, c.size-n; c.size == 0 {
 			c.head = 0 // which keeps a queue that is seldom long on a few pages
 		}
+	}
+	for f, packet := range l.spares[i] {
+		if !s.push(i, packet) {
+			break
+		}
+		delete(l.spares[i], f)
 	}
 }
 
@@ -102,23 +109,34 @@ func (s *State) join() int {
 	return i
 }
 
-// enqueue reports whether a packet is for a client.
-func (s *State) enqueue(ip header.IPv4) bool {
-	to := guestnet.Addr(ip.DestinationAddress())
+// enqueue reports whether a packet is for a client. One for which there is no room is dropped, which tells the guest's TCP to slow down.
+// Each connection's latest is kept as a spare, to follow once there is room. Otherwise one that had lost
+// all its packets to others' in an outage would wait for a timer that had doubled all the while.
+func (l *LAN) enqueue(ip header.IPv4) bool {
+	s, to := l.cfg.State, guestnet.Addr(ip.DestinationAddress())
 	i := slices.IndexFunc(s.clients[:], func(c client) bool { return c.host != 0 && c.address() == to })
-	if i >= 0 {
-		s.push(i, ip)
+	if i < 0 || s.push(i, ip) {
+		return i >= 0
 	}
-	return i >= 0
+	if l.spares[i] == nil {
+		l.spares[i] = map[flow][]byte{}
+	}
+	segment, f, ok := segmentOf(ip)
+	if held := l.spares[i][f] != nil; ok && (held && len(segment.Payload()) > 0 || !held && len(l.spares[i]) < maxSpares) {
+		l.spares[i][f] = slices.Clone(ip)
+	}
+	return true
 }
 
-// push adds a chunk to a client's queue. It drops one for which there is no room, which tells the guest's TCP to slow down.
-func (s *State) push(i int, content []byte) {
+// push adds a chunk to a client's queue, and reports whether there was room.
+func (s *State) push(i int, content []byte) bool {
 	var buffer [guestnet.ChunkHead + guestnet.MTU]byte
 	c, queue, chunk := &s.clients[i], s.queues[i][:], guestnet.AppendChunk(buffer[:0], content)
-	if int(c.size)+len(chunk) <= queueSize {
-		n := copy(queue[(c.head+c.size)%queueSize:], chunk)
-		copy(queue, chunk[n:])
-		c.size += uint32(len(chunk))
+	if int(c.size)+len(chunk) > queueSize {
+		return false
 	}
+	n := copy(queue[(c.head+c.size)%queueSize:], chunk)
+	copy(queue, chunk[n:])
+	c.size += uint32(len(chunk))
+	return true
 }

@@ -35,10 +35,12 @@ const routerMAC = tcpip.LinkAddress("\x52\x55\x0a\x00\x02\x02")
 type State struct {
 	clients [maxClients]client
 	joined  uint64 // clients, ever
-	flows   flowTable
+	table   flowTable
 	_       [3*page.Size - maxClients*clientSize - 8 - flowTableSize]byte
 
 	queues [maxClients][queueSize]byte
+
+	positions [maxFlows]position // of the flows in the table
 }
 
 // Config describes a LAN.
@@ -58,7 +60,9 @@ type LAN struct {
 	cfg     Config
 	Card    *Card
 	router  *router
-	waiting [][]byte // frames for the card
+	outward outward
+	spares  [maxClients]map[flow][]byte // see enqueue
+	waiting [][]byte                    // frames for the card
 	frame   []byte
 }
 
@@ -69,25 +73,25 @@ func New(cfg Config) (*LAN, error) {
 		return nil, err
 	}
 	r, err := newRouter(cfg)
-	return &LAN{cfg: cfg, Card: card, router: r}, err
+	return &LAN{cfg: cfg, Card: card, router: r, outward: outward{positions: map[flow]position{}}}, err
 }
 
 // Arrive is called before the guest first runs here. It resets the outward connections that the guest had at its last node.
 func (l *LAN) Arrive() {
-	for _, f := range l.cfg.State.flows.all() {
-		l.post(header.IPv4ProtocolNumber, f.probe())
-	}
+	l.outward.left = l.cfg.State.flows()
+	l.probe(time.Now())
 }
 
 // Step passes on what the guest has sent, and what the router has for it. It reports whether it has left some for the next.
 func (l *LAN) Step() (more bool) {
 	more = l.listen(maxTurn)
+	l.probe(time.Now())
 	return l.flush() || more
 }
 
 // Settle is called just before the guest stops. It notes the outward connections, and lets QEMU take what is on its way, which a move would lose.
 func (l *LAN) Settle() {
-	l.cfg.State.flows.set(l.router.flows()) // first, since one that ends meanwhile may not have been heard of
+	l.note(map[flow]position{}) // first, since one that ends meanwhile may not have been heard of
 	for began := time.Now(); (l.flush() || l.Card.unread()) && time.Since(began) < settleWithin; {
 		time.Sleep(100 * time.Microsecond)
 	}
@@ -98,6 +102,7 @@ func (l *LAN) Drain() {
 	for l.listen(maxTurn) {
 		continue
 	}
+	l.note(l.cfg.State.flows()) // with any that it has made since Settle
 }
 
 func (l *LAN) listen(most int) (more bool) {
@@ -129,7 +134,8 @@ func (l *LAN) switchFrame(frame []byte) {
 func (l *LAN) route(ip header.IPv4) {
 	if request, ok := dhcpRequest(ip); ok {
 		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname))
-	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest && !l.cfg.State.enqueue(ip) {
+	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest && !l.enqueue(ip) {
+		l.track(ip)
 		l.router.put(ip)
 	}
 }

@@ -144,7 +144,7 @@ func FuzzNoFrameOfTheGuestsEndsItsSupervisor(f *testing.F) {
 	_, address := l.connect()
 	discover, err := dhcpv4.NewDiscovery(guestMAC)
 	require.NoError(f, err)
-	syn := flow{remote: guestnet.Guest.As4(), remotePort: 9, guestPort: 9}.probe()
+	syn := tcpPacket(guestnet.Address(guestnet.Guest), guestnet.Address(guestnet.Guest), header.TCPFields{SrcPort: 9, DstPort: 9, Flags: header.TCPFlagSyn}, nil)
 	for _, ip := range [][]byte{syn, datagram(guestnet.Guest, address, 9, nil), datagram(guestnet.Guest, guestnet.Router, dhcpv4.ServerPort, discover.ToBytes())} {
 		f.Add(bytes.Clone(l.wrap(header.IPv4ProtocolNumber, ip)))
 	}
@@ -155,4 +155,25 @@ func FuzzNoFrameOfTheGuestsEndsItsSupervisor(f *testing.F) {
 			require.True(t, header.ARP(payload).IsValid() || header.IPv4(payload).IsValid(len(payload)))
 		}
 	})
+}
+
+func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
+	l := newLAN(t)
+	c, address := l.connect()
+	segment := func(port uint16, data []byte) []byte {
+		return tcpPacket(guestnet.Address(guestnet.Guest), guestnet.Address(address), header.TCPFields{SrcPort: port, DstPort: 9, Flags: header.TCPFlagAck}, data)
+	}
+	for _, size := range []int{1400, 0} { // a download
+		for range queueSize / (40 + size) {
+			l.say(segment(80, make([]byte, size)))
+		}
+	}
+	message := segment(22, []byte("a message"))
+	l.say(message)
+	l.say(segment(22, nil))
+	for range 2 {
+		c.room = queueSize
+		l.Serve(c)
+	}
+	require.Equal(t, 1, bytes.Count(c.output, guestnet.AppendChunk(nil, message)))
 }

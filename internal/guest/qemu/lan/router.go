@@ -26,7 +26,8 @@ const (
 	// routerBuffer is ample for a path that has no delay.
 	routerBuffer = 128 << 10
 
-	// keepAlive is the silence after which the guest is asked whether it still has a connection. One that has restarted itself has none.
+	// keepAlive is the silence after which the guest is asked whether it still has a connection. One that has restarted itself has none,
+	// nor one that closed it a while ago.
 	keepAlive = time.Minute
 )
 
@@ -45,6 +46,10 @@ func newRouter(cfg Config) (*router, error) {
 	}
 	if s.SetPromiscuousMode(guestnet.NIC, true) != nil || s.SetSpoofing(guestnet.NIC, true) != nil {
 		return nil, errors.New("the router's stack has no interface")
+	}
+	// In TIME_WAIT a stack with no listener ignores a new SYN from the same port. The card never delays a frame, so none is needed.
+	if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))); err != nil {
+		return nil, errors.New(err.String())
 	}
 	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows)}
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.Stack, routerBuffer, guestnet.MaxFlows, r.forwardTCP).HandlePacket)
@@ -106,7 +111,9 @@ func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepAlive))) // which every TCP endpoint takes
 	conn := guestnet.NewConn(&events, endpoint)
-	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset}.Run()
+	lost, stop := conn.Watch()
+	defer stop()
+	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset, Lost: lost}.Run()
 }
 
 // forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.

@@ -1,0 +1,43 @@
+package hangup
+
+import (
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func pair(t *testing.T) (near *TCP, far *net.TCPConn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	far, err = listener.AcceptTCP()
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close(); far.Close() })
+	return &TCP{TCPConn: conn}, far
+}
+
+func TestAResetThatAWriteHasMetIsNotTheEndOfTheData(t *testing.T) {
+	for ended, want := range map[bool]error{false: syscall.ECONNRESET, true: nil} {
+		near, far := pair(t)
+		_, err := io.WriteString(far, "answer")
+		require.NoError(t, err)
+		if ended {
+			require.NoError(t, far.CloseWrite())
+		}
+		require.False(t, Seen(near))
+		require.NoError(t, far.SetLinger(0))
+		require.NoError(t, far.Close())
+		require.Eventually(t, func() bool { return Seen(near) }, time.Minute, time.Millisecond)
+		_, err = near.Write([]byte("upload"))
+		require.Error(t, err)
+		got, err := io.ReadAll(struct{ io.Reader }{near})
+		require.Equal(t, "answer", string(got))
+		require.ErrorIs(t, err, want)
+	}
+}
