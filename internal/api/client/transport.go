@@ -27,9 +27,12 @@ import (
 // A node that is dead, paused or cut off is given up on within five seconds.
 const (
 	dialTimeout = 3 * time.Second // for TCP and TLS together
-	pingAfter   = time.Second
-	pingTimeout = 4 * time.Second
+	pingAfter   = time.Second     // which gives a watched connection something to hear
+	silentAfter = 5 * time.Second
 )
+
+// pingTimeout is long, because on a slow link a ping and its answer wait behind data.
+const pingTimeout = 10 * time.Minute
 
 // nextAfter spaces the dials to other nodes, once one has been silent.
 const nextAfter = 150 * time.Millisecond
@@ -129,7 +132,7 @@ func (t *Transport) dial(ctx context.Context, address string) (*tls.Conn, error)
 			_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 		}
 	}
-	conn := tls.Client(cork.Wrap(raw), t.tls)
+	conn := tls.Client(cork.Wrap(watched{raw}), t.tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)

@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/follow/policy"
 	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // probeWithin leaves time for a probe's repeats, and for a site's other gateways.
@@ -23,6 +27,7 @@ type driver struct {
 	*Session
 	policy    *policy.Policy
 	place     gateway.Place
+	entered   cluster.Site
 	reports   chan func()
 	tasks     sync.WaitGroup
 	supersede context.CancelFunc // the latest move
@@ -44,7 +49,7 @@ func (h *driver) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.notify(Event{Kind: Located, Site: h.place.Site})
-	h.notify(Event{Kind: Entered, Site: h.gateway.Gateway().Site()})
+	h.enter(h.gateway.Gateway().Site())
 	rerouted := h.tellRoute()
 	for ticks := time.Tick(h.cfg.Interval); ; {
 		place, changed := h.gateway.Place()
@@ -65,10 +70,19 @@ func (h *driver) run(ctx context.Context) {
 	}
 }
 
+func (h *driver) enter(site cluster.Site) {
+	h.entered = site
+	h.notify(Event{Kind: Entered, Site: site})
+}
+
 // tellRoute returns a channel that is closed when there is another to tell.
 func (h *driver) tellRoute() <-chan struct{} {
 	route, changed := h.gateway.Route()
 	h.notify(Event{Kind: Routed, Gateway: route.Gateway, Err: route.Failure})
+	if site := route.Gateway.Site(); route.Failure != nil && site != h.entered { // which no order has asked for
+		h.policy.Using(site)
+		h.enter(site)
+	}
 	return changed
 }
 
@@ -134,13 +148,25 @@ func (h *driver) use(ctx context.Context, site cluster.Site) {
 	err := h.gateway.Use(ctx, site)
 	h.report(ctx, func() {
 		if h.policy.Using(h.gateway.Gateway().Site()); err == nil {
-			h.notify(Event{Kind: Entered, Site: site})
+			h.enter(site)
 		}
 	})
 }
 
+// unpinned returns the desktop's revision for an order, unless it is pinned. The cluster would take an admin's following for their decision.
+func (h *driver) unpinned(ctx context.Context) (seen string, _ error) {
+	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
+	if found.GetDesktop().GetPin() != nil {
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("desktop %s %w", h.cfg.Desktop, ledger.ErrPinned))
+	}
+	return found.GetRevision(), err
+}
+
 func (h *driver) hint(ctx context.Context, site cluster.Site) {
-	_, err := h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site), Passing: new(true)})
+	seen, err := h.unpinned(ctx)
+	if err == nil {
+		_, err = h.api.PrepareMove(ctx, &apiv1.PrepareMoveRequest{Name: h.cfg.Desktop, Site: string(site), Passing: new(true), Seen: seen})
+	}
 	h.report(ctx, func() {
 		if err != nil {
 			h.policy.HintDeclined(site, h.ticks(client.RetryAfter(err)))
@@ -153,7 +179,11 @@ func (h *driver) hint(ctx context.Context, site cluster.Site) {
 // move asks for a move of the desktop, which was in the given epoch, and sees it to its end.
 // Once a later move has been ordered, latest ends. Then all that still matters of this one is whether it arrived.
 func (h *driver) move(ctx, latest context.Context, to cluster.Site, from cluster.Epoch) {
-	answer, err := h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to)})
+	var answer *apiv1.RequestMoveResponse
+	seen, err := h.unpinned(latest)
+	if err == nil {
+		answer, err = h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to), Seen: seen})
+	}
 	move := answer.GetMove()
 	if err == nil && move.GetState() != apiv1.MoveState_MOVE_STATE_SKIPPED {
 		h.report(ctx, func() { h.notify(Event{Kind: Requested, Site: to, RoundTrip: h.policy.RoundTrip(to)}) })

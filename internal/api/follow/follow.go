@@ -14,10 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/api/gateway/ports"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -76,8 +79,12 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.gateway, err = gateway.Open(ctx, gateway.Config{Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial})
-	if err != nil {
+	s.gateway, err = gateway.Open(ctx, gateway.Config{
+		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
+	})
+	if errors.Is(err, gateway.ErrNoGateway) && ctx.Err() == nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
 		return nil, err
 	}
 	s.ports = ports.NewDialer(s.gateway.Dial)

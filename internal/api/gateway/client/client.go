@@ -1,7 +1,7 @@
 // Package client is a user's end of the connections to one desktop.
 //
 // They go through one gateway at a time. When that falls silent, cannot reach the desktop, forgets the client or sees it
-// at a new address, the Client makes a channel with another of the same site, and the connections notice only a delay.
+// at a new address, the Client makes a channel with another of the same site, or failing that of the desktop's, and the connections notice only a delay.
 // At the desktop's own site it prefers the desktop's own node, which saves a hop each way.
 package client
 
@@ -39,6 +39,9 @@ var (
 
 	// ErrRevoked comes with pki.ErrExpired or pki.ErrRevoked, if either is the cause.
 	ErrRevoked = errors.New("the gateway refuses the token")
+
+	// ErrNoGateway means that Open has been neither let in nor refused.
+	ErrNoGateway = errors.New("no gateway leads to the desktop")
 )
 
 // Config says which desktop a Client reaches, and how.
@@ -49,6 +52,9 @@ type Config struct {
 
 	// Site is where to enter at first. If it is empty, that is the site that answers first.
 	Site cluster.Site
+
+	// Fallback, unless it is empty, is where to enter if that fails. The desktop's own site needs no link to another.
+	Fallback cluster.Site
 
 	// Dial opens UDP sockets. If it is nil, resolve.System does.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -117,8 +123,13 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	if err == nil {
 		err = c.Use(ctx, site)
 	}
+	if err != nil && !errors.Is(err, ErrRevoked) && cfg.Fallback != "" && site != "" && site != cfg.Fallback {
+		err = c.Use(ctx, cfg.Fallback)
+	}
 	if err != nil {
-		c.end(err)
+		if c.end(err); !errors.Is(err, ErrRevoked) {
+			err = fmt.Errorf("%w: %w", ErrNoGateway, err)
+		}
 		return nil, err
 	}
 	c.workers.Go(c.keepTime)

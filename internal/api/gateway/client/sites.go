@@ -123,6 +123,10 @@ func (c *Client) review(now clock.Time) {
 			return // it has joined since the gateways were listed
 		}
 	}
+	if failure != nil && !errors.Is(failure, errStranded) && c.host.Site() != old.node.Site() { // the whole site may be dead
+		others, _ := c.lineUp(c.host.Site(), c.host, "") // none if the desktop has not been heard
+		gateways = append(gateways, others...)
+	}
 	ctx, cancel := context.WithCancel(c.life)
 	if c.mending = (&attempt{cancel, failure != nil}); failure != nil {
 		failure = fmt.Errorf("gateway %s: %w", old.node, failure)

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// lookEvery is how often a connection on which nothing arrives is judged.
+const lookEvery = 500 * time.Millisecond
+
+var errSilent = errors.New("the node has fallen silent")
+
+// A watched connection fails its Read once its node is silent. It goes by bytes, where HTTP/2 goes by frames, each of which may take many seconds.
+type watched struct{ net.Conn }
+
+// Read counts its looks and not the time, since this process may have been stopped.
+func (c watched) Read(p []byte) (int, error) {
+	var before uint64
+	for quiet := time.Duration(0); quiet < silentAfter; {
+		if err := c.SetReadDeadline(time.Now().Add(lookEvery)); err != nil {
+			return 0, err
+		}
+		if n, err := c.Conn.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		taken, queued := c.upload()
+		if quiet += lookEvery; queued && before != 0 && taken > before {
+			quiet = 0
+		}
+		before = taken
+	}
+	return 0, errSilent
+}
+
+// upload returns how much the node's machine has taken, and whether more waits for the link. Taking counts only then, since the kernel does it for a paused node too.
+func (c watched) upload() (taken uint64, queued bool) {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			_ = socket.Control(func(fd uintptr) { // Read meets any error
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					taken, queued = info.Bytes_acked, info.Notsent_bytes > 0
+				}
+			})
+		}
+	}
+	return taken, queued
+}

@@ -1,0 +1,13 @@
+# `connect` with an admin's file moved a pinned desktop
+
+**Found by** a tester.
+
+**How it showed.** Thirteen seconds after an admin connected from elsewhere, a pinned desktop had moved there. Its pin then kept it from its user.
+
+**Cause.** Following sent plain requests, and the cluster lets an operator move a pinned desktop.
+
+**Fix.** `connect` already reads the desktop before each request, for its revision. It now asks for no move and no copying ahead if that shows a pin.
+
+**Cost.** None. A pin still does not cancel a move that an admin's `connect` has already asked for: `move cancel` does.
+
+**Test.** `TestConnectAndItsNearestSite`.
