@@ -43,6 +43,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
 		answer.Desktops, answer.UnreachableSites = known.lostDesktops(), known.unreachable
+		s.noteLackedLayers(ctx, answer.GetDesktops())
 	}
 	return answer, nil
 }

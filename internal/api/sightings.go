@@ -246,6 +246,9 @@ func (s *server) checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
 					Desktop: name, Node: string(s.self), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch),
 					Root: c.Root.String(), User: c.Access.User, Keeper: d.Host.Node == s.self,
 				})
+				if !s.Maintainer.Holds(d.Spec.Layers) {
+					kept[len(kept)-1].Layers = texts(d.Spec.Layers)
+				}
 			}
 		}
 	})

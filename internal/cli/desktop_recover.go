@@ -108,7 +108,7 @@ func printLostDesktops(w io.Writer, desktops []*apiv1.LostDesktop) {
 	for _, d := range desktops {
 		c, since := bestCheckpoint(d), "all: no checkpoint"
 		if c != nil {
-			since = show.Time(c.GetAsOf()) + either(comesBackDeleted(d), " (deleted since)", "")
+			since = show.Time(c.GetAsOf()) + either(comesBackDeleted(d), " (deleted since)", "") + either(d.GetLacksLayers(), " (no node has its layers)", "")
 		}
 		rows = append(rows, []string{d.GetName(), c.GetUser(), d.GetSite(), strings.Join(d.GetStandbySites(), " "), c.GetNode(), since, age(c.GetAsOf())})
 	}
@@ -140,7 +140,7 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 		return
 	}
 	printLostDesktops(w, lost)
-	able := slices.DeleteFunc(slices.Clone(lost), func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) == nil })
+	able := slices.DeleteFunc(slices.Clone(lost), func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) == nil || d.GetLacksLayers() })
 	if show.Line(w, ""); discard {
 		show.Line(w, "Every standby of these would be erased, for good.")
 	} else {

@@ -6,8 +6,8 @@
 
 **Cause.** A drain may use that memory until its node is back, and a removal was treated alike.
 
-**Fix.** The ledger refuses the removal of a node that is up unless the rest could lose their largest. The same sum is an alarm.
+**Fix.** The ledger refuses the removal of a node that is up unless the rest could lose their largest. The same test is an alarm.
 
-**Cost.** It compares sums, so it misses a site whose room is only in pieces too small for its desktops.
+**Cost.** It compares sums, and counts places for each size of desktop. That is exact for one size, and may pass a tight mix of several.
 
 **Test.** `TestARemovalLeavesTheMemoryForAFailover` in the ledger.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the keeper fetched a standby's layers. The heir got them with the memory, which a stopped desktop lacks.
 
-**Fix.** Every node copies, over the LAN, the layers under each disk that it holds. Having all three fetch them as the keeper does would have crossed the uplink three times. A spare replaces no replica before it has them (R5). `desktop recover --yes` refuses a desktop whose layers no node has.
+**Fix.** Every node copies, over the LAN, the layers under each disk that it holds. Having all three fetch them as the keeper does would have crossed the uplink three times. A spare replaces no replica before it has them (R5). `desktop recover` names, and refuses, a desktop whose layers no node has.
 
 **Cost.** A standby's layers take disk on three nodes.
 

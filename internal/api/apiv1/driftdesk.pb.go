@@ -11734,7 +11734,9 @@ type LostDesktop struct {
 	// The best first. With none, the desktop cannot be recovered.
 	Checkpoints []*Checkpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Of its latest deletion that is known, if any. From an earlier checkpoint it comes back deleted.
-	DeletedEpoch  uint64 `protobuf:"varint,7,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	DeletedEpoch uint64 `protobuf:"varint,7,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	// No node that answers has one of the layers under its disk, so it cannot be recovered for now.
+	LacksLayers   bool `protobuf:"varint,8,opt,name=lacks_layers,json=lacksLayers,proto3" json:"lacks_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11818,6 +11820,13 @@ func (x *LostDesktop) GetDeletedEpoch() uint64 {
 	return 0
 }
 
+func (x *LostDesktop) GetLacksLayers() bool {
+	if x != nil {
+		return x.LacksLayers
+	}
+	return false
+}
+
 // A desktop's disk as it was at one moment, which one node of a standby has kept.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -11829,6 +11838,8 @@ type Checkpoint struct {
 	// Of the overlay's hash tree, in hex.
 	Root string `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
 	User string `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`
+	// The layers under the disk, if the node lacks any.
+	Layers []string `protobuf:"bytes,12,rep,name=layers,proto3" json:"layers,omitempty"`
 	// The node keeps the standby, and so was chosen to run the desktop.
 	Keeper        bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -11905,6 +11916,13 @@ func (x *Checkpoint) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Checkpoint) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
 }
 
 func (x *Checkpoint) GetKeeper() bool {
@@ -14074,7 +14092,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
-	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xe1\x01\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\"\x84\x02\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -14082,7 +14100,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\x12:\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\x12#\n" +
-	"\rdeleted_epoch\x18\a \x01(\x04R\fdeletedEpoch\"\xc1\x01\n" +
+	"\rdeleted_epoch\x18\a \x01(\x04R\fdeletedEpoch\x12!\n" +
+	"\flacks_layers\x18\b \x01(\bR\vlacksLayers\"\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -14091,6 +14110,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12\x16\n" +
+	"\x06layers\x18\f \x03(\tR\x06layers\x12\x16\n" +
 	"\x06keeper\x18\a \x01(\bR\x06keeper\".\n" +
 	"\x16ListCheckpointsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +

@@ -172,3 +172,13 @@ func TestARemovalLeavesTheMemoryForAFailover(t *testing.T) {
 	f.do(LoseNode{Node: "a/3"})
 	require.ErrorIs(t, f.ErrIfNoFailover(""), ErrFull)
 }
+
+func TestMemoryThatIsLeftOnlyInPiecesIsNoRoomForAFailover(t *testing.T) {
+	f := newSizedFixture(t, 4, 3)
+	f.Version = GuardedSince
+	for i, name := range []string{"a", "b", "c"} {
+		f.Desktops[name] = &Desktop{Name: name, Presence: Resident, Spec: Spec{MemoryBytes: 2}, Host: f.Member(cluster.Node(fmt.Sprint("a/", i+1)))}
+	}
+	require.NoError(t, f.ErrIfNoFailover(""))
+	require.ErrorIs(t, f.ErrIfNoFailover("a/4"), ErrFull)
+}

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -177,17 +179,38 @@ func (s *State) errNoDisk(node cluster.Node) error {
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 
 // ErrIfNoFailover says if the nodes that stay, less one more unless it is empty, lack the memory to lose any one of them.
-// It compares sums, so it may miss a site whose room is only in pieces.
+// It never refuses desktops that could be packed. Among those of several sizes, it may pass some that could not.
 func (s *State) ErrIfNoFailover(leaving cluster.Node) error {
-	var used, all, largest int64
+	var left []int64 // the memory of each node that stays, but the largest
 	for node, n := range s.Nodes {
-		if used += s.loads[node].Memory; node != leaving && n.Health != Lost && !s.Removing(node) {
-			all, largest = all+n.Memory, max(largest, n.Memory)
+		if node != leaving && n.Health != Lost && !s.Removing(node) {
+			left = append(left, n.Memory)
 		}
 	}
-	if used <= all-largest {
+	slices.Sort(left)
+	left = left[:max(len(left)-1, 0)]
+	running := map[int64]int64{} // by size
+	for _, d := range s.Desktops {
+		if d.Presence == Resident && d.memory() > 0 {
+			running[d.memory()]++
+		}
+	}
+	var used, all, count int64
+	for _, memory := range left {
+		all += memory
+	}
+	packs := true
+	for _, each := range slices.Backward(slices.Sorted(maps.Keys(running))) {
+		var places int64
+		for _, memory := range left {
+			places += memory / each
+		}
+		used, count = used+each*running[each], count+running[each]
+		packs = packs && count <= places
+	}
+	if packs && used <= all {
 		return nil
 	}
-	return fmt.Errorf("site %s %w: its desktops have %s of memory, and if one of the nodes that stay failed, the others would have %s: add a node, or stop or move desktops",
-		s.Site, ErrFull, size(used), size(all-largest))
+	return fmt.Errorf("site %s %w: if one of the nodes that stay failed, its %d running desktops with %s of memory would not fit on the other %d, which have %s: "+
+		"add a node, or stop or move desktops", s.Site, ErrFull, count, size(used), len(left), size(all))
 }

@@ -85,6 +85,7 @@ func TestADesktopIsNotRecoveredWithoutItsLayers(t *testing.T) {
 	wake()
 	w.alarm(north, "images have no whole copy")
 	w.must("site", "declare-lost", "south", "--yes")
+	require.Regexp(t, `(?s)no node has its layers.*0 of 1 can be recovered`, w.must("desktop", "recover", "alice"))
 	got := w.on(desk).run("desktop", "recover", "alice", "--yes")
 	require.Contains(t, got.stdout+got.stderr, "has all the layers under its disk")
 	w.imports(west, "again", baseImage(baseKey))
