@@ -60,7 +60,11 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err := fill(ctx, r.qemu, imageRegions...); err != nil {
 		return err
 	}
-	if err := r.do(ctx, "image", "import", raw, "--name", "base", "--site", "home"); err != nil {
+	unused := r.path("base.raw") // an import refuses a file that qemu-nbd has open
+	if err := exec.CommandContext(ctx, "cp", "--sparse=always", raw, unused).Run(); err != nil {
+		return err
+	}
+	if err := r.do(ctx, "image", "import", unused, "--name", "base", "--site", "home"); err != nil {
 		return err
 	}
 	home, err := r.node("home/1")

@@ -59,14 +59,19 @@ func (c armedTCP) complete() {
 }
 
 // An armedUnix only peeks at the client's latest byte, since Linux resets a unix socket only if that is closed with input unread.
-// So it can do nothing for a client that has sent nothing.
+// So it can do nothing for a client that has sent nothing, or whose latest write was too long to hold.
 type armedUnix struct {
 	*net.UnixConn
 
 	mu    sync.Mutex // guards the rest
 	held  int        // bytes that Read has returned, and that are still in the socket
 	whole bool
+	long  bool // the latest read was, or may have been the end of, a write over longestHeld
+	cut   bool // it filled its buffer
 }
+
+// longestHeld bounds a write of which a byte is held. All of it counts against the client's buffer meanwhile, and more could stall a small one.
+const longestHeld = 640
 
 // control does nothing once the socket is closed.
 func (c *armedUnix) control(f func(fd int)) {
@@ -85,7 +90,7 @@ func (c *armedUnix) Read(p []byte) (n int, err error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if n, _, failure = unix.Recvfrom(int(fd), p, unix.MSG_PEEK); n > 0 {
-			c.held += n
+			c.held, c.long, c.cut = c.held+n, n > longestHeld || c.cut, n == len(p)
 			c.drop(int(fd))
 		}
 		return !errors.Is(failure, unix.EAGAIN)
@@ -101,7 +106,7 @@ func (c *armedUnix) Read(p []byte) (n int, err error) {
 // drop takes from the socket what need not be held.
 func (c *armedUnix) drop(fd int) {
 	surplus := c.held
-	if !c.whole {
+	if !c.whole && !c.long {
 		surplus--
 	}
 	if surplus > 0 {

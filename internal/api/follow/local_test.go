@@ -25,12 +25,14 @@ func endOf(t *testing.T, network string, whole bool, requests ...string) error {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	local := arm(accepted)
+	require.NoError(t, client.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(16<<10)) // which a held write must not fill
+	require.NoError(t, local.SetReadDeadline(time.Now().Add(time.Minute)))
 	for _, request := range requests {
 		go func() { _, _ = io.WriteString(client, request) }()
-		got := make([]byte, len(request))
-		_, err = io.ReadFull(local, got)
+		got := make([]byte, len(request)+1)
+		n, err := io.ReadAtLeast(local, got, len(request))
 		require.NoError(t, err)
-		require.Equal(t, request, string(got))
+		require.Equal(t, request, string(got[:n]))
 	}
 	_, err = io.WriteString(local, "answer")
 	require.NoError(t, err)

@@ -64,7 +64,8 @@ func (m *nameSync) repeat() {
 	if m.parts == nil || m.joined == 0 {
 		return
 	}
-	if _, leading := m.member.Leading(); leading {
+	// A forced ledger that may yet give way must tell other sites nothing, and a review ends in that.
+	if _, leading := m.member.Leading(); leading && (m.round == 0 || !m.alone()) {
 		for _, site := range m.ledger.Directory.Awaited {
 			m.ask(site)
 		}

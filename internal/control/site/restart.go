@@ -108,11 +108,13 @@ func (a *Agent) Recover(r *Recovery) {
 
 // givesWayTo reports whether a message from a node that is locked out must be heard all the same. That is so if this node has forced
 // its ledger alone and is alone still: nothing can have been written under it, and the nodes that it gave up on may have a quorum.
-func (a *Agent) givesWayTo(msg any) bool {
+func (a *Agent) givesWayTo(msg any) bool { return a.alone() && a.member.Predates(msg) }
+
+func (a *Agent) alone() bool {
 	for node, n := range a.ledger.Nodes {
 		if node != a.cfg.Self.Node && n.Health != ledger.Lost && n.Health != ledger.Absent {
 			return false
 		}
 	}
-	return a.member.Predates(msg)
+	return true
 }

@@ -30,6 +30,25 @@ func (s stage) forkAlone(name cluster.Node, away time.Duration) {
 	s.neverRebooted()
 }
 
+func TestAForcedLedgerThatMayGiveWayDisownsNoDesktop(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		stale := s.node("a/3")
+		cut := s.cut("a/3", "a", bothWays)
+		s.run(soon)
+		s.create("yan", "a")
+		s.run(soon)
+		stale.trouble.declaredLost, stale.trouble.forked = true, true
+		s.recoverAt("a/3")
+		s.run(2 * soon)
+		cut.heal()
+		s.until("the forced ledger gives way", 2*soon, func() bool { return stale.daemon.dead })
+		for _, other := range []cluster.Node{"b/1", "c/1"} {
+			require.NotEqual(s, ledger.Nowhere, s.node(other).daemon.agent.State().Desktop("yan").Site)
+		}
+	})
+}
+
 func TestAForcedLedgerLocksOutNoNodesThatHaveAQuorum(t *testing.T) {
 	play(t, func(s stage) { s.forkAlone("a/3", soon) })
 }
