@@ -3,24 +3,51 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
-func TestTheNotesPageNeverMixesTextsUnderRandomFaults(t *testing.T) {
+// openNotesModel returns a tab that can import the page's model.
+func openNotesModel(t *testing.T) tab {
 	source := httptest.NewServer(http.FileServer(http.Dir("../../guest/standin/apps/web")))
-	defer source.Close()
-	b := emptyWorld(t).openTab(startChromium(t), source.URL)
+	t.Cleanup(source.Close)
+	return emptyWorld(t).openTab(startChromium(t), source.URL)
+}
+
+// compose shows an input method's draft, which the next paste commits.
+func (b tab) compose(draft string) {
+	b.do(chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+		_, err := chromedp.Call(ctx, input.ImeSetComposition, input.ImeSetCompositionParams{Text: draft})
+		return err
+	}))
+}
+
+func TestTheNotesPageKeepsSavesThatARecoveredDesktopLacks(t *testing.T) {
+	b := openNotesModel(t)
+	for edits := range 4 {
+		got, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("import('/testdata/model.js').then(m => m.recover(%d))", edits), chromedp.EvalAwaitPromise))
+		require.NoError(t, err)
+		choice := "old new|old" + strings.Repeat("!", edits)
+		require.Equal(t, []string{choice, choice, "old new"}, got)
+	}
+}
+
+func TestTheNotesPageNeverMixesTextsUnderRandomFaults(t *testing.T) {
+	b := openNotesModel(t)
 	for seed := 1; seed <= 1000; seed++ {
 		_, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf("import('/testdata/model.js').then(m => m.run(%d) ?? true)", seed), chromedp.EvalAwaitPromise))
 		require.NoError(t, err, "seed %d", seed)
@@ -137,6 +164,31 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		second.press("#keep-ours", kb.Enter)
 		for _, b := range []tab{first, second, open(c)} {
 			b.shows("notes", lost)
+			b.shows("status", "Saved")
+		}
+	})
+
+	w.each("takes composed text once while another tab types", func(w *world) {
+		c := serve(w, "ivy", "127.0.0.1:0")
+		first, second := open(c), open(c)
+		first.paste("a ")
+		second.shows("notes", "a ")
+		first.shows("status", "Saved")
+		first.compose("にほん")
+		first.shows("notes", "a にほん")
+		// The tab shows nothing of the other's edit yet, so the test listens for it.
+		_, err := chromedp.Run(first.ctx, chromedp.Evaluate[bool](`import('/notes.js').then(({ Notes: { prototype } }) => {
+			const { hear } = prototype
+			prototype.hear = function (message) { hear.call(this, message); window.heard = message.part?.text ?? window.heard }
+			return true
+		})`, chromedp.EvalAwaitPromise))
+		require.NoError(w.t, err)
+		second.do(chromedp.KeyEvent(kb.Home))
+		second.paste("b ")
+		w.eventually(func(t *assert.CollectT) { assert.Contains(t, evaluate[string](t, first, "window.heard ?? ''"), "b ") })
+		first.paste("日本")
+		for _, b := range []tab{first, second} {
+			b.shows("notes", "b a 日本")
 			b.shows("status", "Saved")
 		}
 	})

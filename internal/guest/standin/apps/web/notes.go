@@ -23,6 +23,9 @@ type notesState struct {
 	SavedAt  time.Duration
 	Spare    uint8 // the slot for the next save; the other has revision Saving
 	Foreign  bool  // the disk has notes in an unknown format, and is left alone
+
+	Loaded      uint64 // the revision that the boot found on the disk
+	LoadedKnown bool   // false in the memory of a desktop that an earlier release booted
 }
 
 // notes are a text in the desktop's memory, which is always valid UTF-8.
@@ -86,6 +89,7 @@ func (n *notes) slot(i uint8) []byte { return n.machine.Disk()[int(i)*slotSize:]
 
 // load takes up the latest save that is whole.
 func (n *notes) load() {
+	n.LoadedKnown = true
 	if n.machine.Disk() == nil {
 		return
 	}
@@ -96,7 +100,7 @@ func (n *notes) load() {
 		}
 		if err == nil && revision > n.Revision {
 			n.setText(text)
-			n.Revision, n.Saving, n.Saved, n.Spare = revision, revision, revision, i^1
+			n.Revision, n.Saving, n.Saved, n.Loaded, n.Spare = revision, revision, revision, revision, i^1
 		}
 	}
 	// A save that was cut short must stay lost, though a later one may write the very blocks that it lacks.

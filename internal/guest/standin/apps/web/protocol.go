@@ -30,6 +30,10 @@ type part struct {
 	Text     string `json:"text"`
 	Last     bool   `json:"last"`
 	Capacity int    `json:"capacity"`
+
+	// Loaded is the revision that this boot found on the disk, if that is known. A page that saw a later one saved has what the disk has lost.
+	Boot   string  `json:"boot"`
+	Loaded *uint64 `json:"loaded,omitempty"`
 }
 
 // An edit goes from the page to the desktop. It is ignored unless Base is the current

@@ -129,8 +129,11 @@ func (v *viewer) sendText(n *notes) {
 			length--
 		}
 		p := part{
-			Desktop: desktop.Name, ID: desktop.ID, Capacity: capacity,
+			Desktop: desktop.Name, ID: desktop.ID, Capacity: capacity, Boot: hex.EncodeToString(n.Boot[:]),
 			Revision: v.Revision, Offset: int(v.Sent), Text: string(rest[:length]), Last: length == len(rest),
+		}
+		if n.LoadedKnown {
+			p.Loaded = &n.Loaded
 		}
 		if !v.send(message{Part: &p}, reserve) {
 			return

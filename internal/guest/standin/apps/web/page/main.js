@@ -104,7 +104,12 @@ const edit = change => () => {
   showStatus()
 }
 
-area.oninput = edit(() => notes.typed())
+area.addEventListener('compositionstart', edit(() => notes.compose()))
+area.addEventListener('compositionend', () => { // also when the area loses the focus, which it must not take back
+  notes.typed()
+  showStatus()
+})
+area.addEventListener('input', event => { if (!(event instanceof InputEvent && event.isComposing)) edit(() => notes.typed())() })
 element('keep-ours').onclick = edit(() => notes.keepOurs())
 element('take-theirs').onclick = edit(() => notes.takeTheirs())
 element('dismiss').onclick = () => { element('notice').hidden = true }

@@ -12,13 +12,14 @@ const bytes = text => new TextEncoder().encode(text).length
  *
  * Two texts are never merged. The tab sends only what was typed in it, only to the desktop that it first reached,
  * and only on top of a text that its own was made from. On any other text it is in conflict, and its user chooses.
+ * So it is if the desktop has lost a save that the tab saw, since the tab may then have the last copy.
  */
 export class Notes {
   /** @type {{id: string, name: string} | undefined} The desktop that these notes belong to. */
   owner
   /** @type {string | undefined} The name of another desktop, if the connection leads there. */
   stranger
-  /** @type {string | undefined} The desktop's text, while the tab has typing that was not made from it. */
+  /** @type {string | undefined} The desktop's text, while the tab's own must not be lost and was not made from it. */
   conflict
 
   /** The desktop's text at #revision. */
@@ -34,6 +35,13 @@ export class Notes {
   /** The revision of this tab's last edit, or zero if another's has followed it. */
   #edited = 0
   #saved = 0
+  /** The boot of the desktop that #saved is of. */
+  #boot = ''
+  /**
+   * While an input method composes, the area is left alone, since a change would turn the draft into text.
+   * @type {{from: string, under: string} | undefined} The area's text before the draft, and what it would now be without it.
+   */
+  #draft
   #capacity = Infinity
   #parts = ''
   #problem = ''
@@ -49,8 +57,14 @@ export class Notes {
     this.#send = send
   }
 
-  /** Queues the area's text. It replaces the last in the queue if one edit can still reach it. */
+  /** Begins a draft, which counts as typed once it is committed. */
+  compose() {
+    this.#draft ??= { from: this.#area.value, under: this.#area.value }
+  }
+
+  /** Ends any draft, and queues the area's text. It replaces the last in the queue if one edit can still reach it. */
   typed() {
+    this.#commit()
     const text = this.#area.value, before = this.#queue.at(-2) ?? this.#sent ?? this.#text
     if (this.#excess() > 0) return
     if (difference(before, text).insert.length <= longestInsert) this.#queue.pop()
@@ -76,6 +90,7 @@ export class Notes {
   }
 
   disconnected() {
+    this.#saved = Math.min(this.#saved, this.#revision ?? Infinity)
     this.#revision = this.stranger = undefined
   }
 
@@ -89,7 +104,8 @@ export class Notes {
   /** Ends a conflict by replacing the area's text with the desktop's. */
   takeTheirs() {
     const { start, end, insert } = difference(this.#area.value, this.#text)
-    this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+    if (this.#draft) this.#draft.under = this.#text
+    else this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
     this.conflict = undefined
     this.#queue = []
     this.#edited = 0
@@ -102,7 +118,7 @@ export class Notes {
 
   /** Whether the area has typing that the desktop has not taken. */
   get unsent() {
-    return this.#queue.length > 0 || this.#sent !== undefined || this.conflict !== undefined || this.#excess() > 0
+    return this.#draft !== undefined || this.#pending
   }
 
   /** Whether the area has typing that the desktop's disk may lack. */
@@ -121,8 +137,30 @@ export class Notes {
     return ['good', 'Saved']
   }
 
+  /** The area's text without any draft. */
+  get #value() {
+    return this.#draft?.under ?? this.#area.value
+  }
+
+  /** Whether the desktop has yet to take #value. */
+  get #pending() {
+    return this.#queue.length > 0 || this.#sent !== undefined || this.conflict !== undefined || this.#excess() > 0
+  }
+
   #excess() {
-    return bytes(this.#area.value) - this.#capacity
+    return bytes(this.#value) - this.#capacity
+  }
+
+  /** Shows the edits that came during a draft, as if that had been typed after them. If they touch its place, the user chooses. */
+  #commit() {
+    if (!this.#draft) return
+    const { from, under } = this.#draft, area = this.#area
+    this.#draft = undefined
+    if (under === from) return
+    const own = difference(from, area.value), { start, end, insert } = difference(from, under), grown = area.value.length - from.length
+    if (end <= own.start) area.setRangeText(insert, start, end, 'preserve')
+    else if (start >= own.end) area.setRangeText(insert, start + grown, end + grown, 'preserve')
+    else this.conflict = this.#text
   }
 
   /**
@@ -130,19 +168,20 @@ export class Notes {
    * @param {import('./protocol').Part} last
    * @param {string} text
    */
-  #receive({ id, desktop, revision }, text) {
+  #receive({ id, desktop, revision, boot, loaded = revision }, text) {
     this.owner ??= { id, name: desktop }
     if (!this.connected && id !== this.owner.id) {
       this.stranger = desktop
       return
     }
     // Only a reboot, which ends the connection, can undo an edit that has been applied.
-    const ours = this.connected ? this.unsent : this.unsaved
-    const known = this.#ancestors.get(revision) === text, undone = [...this.#ancestors].filter(([later]) => later > revision)
+    const rebooted = boot !== this.#boot, lost = rebooted && loaded < this.#saved
+    const ours = lost || this.#pending || !this.connected && this.#edited > this.#saved
+    const known = !lost && this.#ancestors.get(revision) === text, undone = [...this.#ancestors].filter(([later]) => later > revision)
     if (!known && !this.connected) this.#ancestors.clear()
     for (const [later] of undone) this.#ancestors.delete(later)
     this.#text = text
-    if (!ours || text === this.#area.value) {
+    if (!ours || text === this.#value) {
       this.takeTheirs()
     } else if (known && this.conflict === undefined) {
       this.#queue.unshift(...undone.map(([, later]) => later))
@@ -155,7 +194,8 @@ export class Notes {
     }
     // Text that this tab may have sent stays its own to send again, until it has been saved.
     this.#edited = ours ? revision : 0
-    this.#saved = Math.min(this.#saved, revision)
+    this.#saved = Math.min(this.#saved, rebooted ? loaded : revision)
+    this.#boot = boot
     this.#advance(revision, text)
   }
 

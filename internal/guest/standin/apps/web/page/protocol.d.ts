@@ -12,6 +12,8 @@ export interface Frame {
 export interface Part {
   desktop: string
   id: string
+  boot: string
+  loaded?: number
   revision: number
   offset: number
   text: string

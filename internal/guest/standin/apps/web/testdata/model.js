@@ -10,11 +10,19 @@ import { Notes } from '../page/notes.js'
 class Desktop {
   now = { revision: 0, text: '' }
   disk = this.now
+  boots = 0
+  loaded = 0
   /** Every text that a tab of this desktop has shown. */
   shown = new Set([''])
 
   /** @param {string} id */
   constructor(id) { this.id = id }
+
+  /** @param {Tab[]} tabs */
+  reboot(tabs, disk = this.disk) {
+    Object.assign(this, { now: disk, disk, boots: this.boots + 1, loaded: disk.revision })
+    for (const tab of tabs) tab.reconnect(this)
+  }
 }
 
 class Tab {
@@ -47,7 +55,7 @@ class Tab {
       this.down.push({ applied: this.told = d.now.revision })
     }
     this.down.push({ frame: { number: 0, boot: '', site: '', roundTripMs: 0, saved: d.disk.revision } })
-    if (this.told !== d.now.revision) this.down.push({ part: { ...d.now, desktop: 'same-name', id: d.id, offset: 0, last: true, capacity: 1 << 16 } })
+    if (this.told !== d.now.revision) this.down.push({ part: { ...d.now, desktop: 'same-name', id: d.id, boot: String(d.boots), loaded: d.loaded, offset: 0, last: true, capacity: 1 << 16 } })
     this.told = d.now.revision
   }
 
@@ -61,6 +69,15 @@ class Tab {
   settle() {
     do for (this.serve(); this.down.length > 0;) this.hear()
     while (this.up.length > 0)
+  }
+
+  /** @param {string} text is typed at the end, and seen to be saved */
+  save(text) {
+    this.home.shown.add(this.area.value += text)
+    this.notes.typed()
+    this.settle()
+    this.home.disk = this.home.now
+    this.settle()
   }
 }
 
@@ -87,10 +104,8 @@ export function run(seed) {
     else if (draw < 88) tab.hear()
     else if (draw < 92) home.disk = home.now
     else if (draw < 95) tab.reconnect(below(2) ? home : other)
-    else if (draw < 97) {
-      home.now = home.disk
-      for (const t of tabs) t.reconnect(home)
-    } else if (tab.notes.conflict !== undefined && typists.length > 1) tab.notes.takeTheirs()
+    else if (draw < 97) home.reboot(tabs)
+    else if (tab.notes.conflict !== undefined && typists.length > 1) tab.notes.takeTheirs()
   }
   for (const tab of tabs) if (tab.reached !== home) tab.reconnect(home)
   for (const tab of [...tabs, ...tabs]) tab.settle()
@@ -99,4 +114,24 @@ export function run(seed) {
     if (typists.length === 1 && area.value !== home.now.text) throw new Error('one typist caused a conflict')
   }
   if (typists.length === 1 && home.now.text !== typed) throw new Error(`${typed} was typed, and the desktop has ${home.now.text}`)
+}
+
+/**
+ * Boots a desktop from an older disk, and lets a new tab save some edits before two tabs that saw the later text return.
+ * Returns what each of those then shows and offers, and what the desktop has once the first keeps its own.
+ * @param {number} edits
+ */
+export function recover(edits) {
+  const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
+  tabs[0].save('old')
+  const checkpoint = home.disk
+  tabs[0].save(' new')
+  for (const tab of [...tabs, ...tabs]) tab.settle()
+  home.reboot(tabs, checkpoint)
+  for (const fresh = new Tab(home); edits > 0; edits--) fresh.save('!')
+  for (const tab of tabs) tab.settle()
+  const shown = tabs.map(({ area, notes }) => `${area.value}|${notes.conflict}`)
+  tabs[0].notes.keepOurs()
+  tabs[0].settle()
+  return [...shown, home.now.text]
 }
