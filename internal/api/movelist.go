@@ -55,13 +55,14 @@ func (s *server) ReportRush(ctx context.Context, q *apiv1.ReportRushRequest) (*a
 		return nil, err
 	}
 	report := rush.Report(all.GetMoves(), traffic, q.GetUntil().AsTime())
+	report.Links = slices.DeleteFunc(report.Links, func(l *apiv1.LinkReport) bool { return !admits(q.GetSite(), l.GetSite()) })
 	rush.AddNeeds(report, all.GetMoves(), s.DueWithin)
 	report.Since, report.Until, report.DueWithin = q.GetSince(), q.GetUntil(), durationpb.New(s.DueWithin)
 	report.UnreachableSites, report.TruncatedSites, report.LostSites = all.GetUnreachableSites(), all.GetTruncatedSites(), all.GetLostSites()
 	return report, nil
 }
 
-// movesEverywhere joins the sites' answers. The traffic has an entry for each site that answered and that the request is about.
+// movesEverywhere joins the sites' answers. The traffic has an entry for each site that answered, since either end of a move may have limited it.
 func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, map[string][]*apiv1.Traffic, error) {
 	if q.GetSince() != nil && q.GetUntil() != nil && !q.GetSince().AsTime().Before(q.GetUntil().AsTime()) {
 		return nil, nil, invalid("the time to start from is not before the time to end at")
@@ -82,7 +83,7 @@ func (s *server) movesEverywhere(ctx context.Context, q *apiv1.ListMovesRequest)
 	}) {
 		if site := string(sites[i]); r.err != nil {
 			all.UnreachableSites = append(all.UnreachableSites, site)
-		} else if admits(q.GetSite(), site) {
+		} else {
 			traffic[site] = r.value.GetTraffic()
 		}
 		all.Moves, all.More = append(all.Moves, r.value.GetMoves()...), all.GetMore() || r.value.GetMore()
@@ -102,7 +103,7 @@ func (s *server) movesHere(ctx context.Context, q *apiv1.ListMovesRequest) (*api
 	var moving []view
 	since := q.GetSince().AsTime()
 	if err := s.read(func(state *ledger.State) { // all at one instant, so that a move which is ending is seen once
-		if history = state.Events; q.GetWithTraffic() && admits(q.GetSite(), string(state.Site)) {
+		if history = state.Events; q.GetWithTraffic() {
 			traffic = state.TrafficBetween(since, cmp.Or(q.GetUntil(), timestamppb.Now()).AsTime())
 		}
 		for _, d := range state.Desktops {

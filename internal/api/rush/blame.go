@@ -2,6 +2,7 @@ package rush
 
 import (
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -14,7 +15,7 @@ type end struct{ site, direction string }
 func blame(moves []*apiv1.Move, traffic map[string][]*apiv1.Traffic) map[end]uint32 {
 	madeLate := map[end]uint32{}
 	for _, m := range moves {
-		if m.GetPunctuality() != apiv1.Punctuality_PUNCTUALITY_LATE {
+		if m.GetPunctuality() != apiv1.Punctuality_PUNCTUALITY_LATE || turnedDown(m) && !outranLink(m) {
 			continue
 		}
 		if e, ok := limiting(m, traffic); ok {
@@ -24,8 +25,19 @@ func blame(moves []*apiv1.Move, traffic map[string][]*apiv1.Traffic) map[end]uin
 	return madeLate
 }
 
-// limiting returns the link that limited a move, unless the move was mostly held, or sent slowly on links that had room.
-// Where it queued does not settle that, since a scheduler also holds back a flow that the other end has no room for.
+// turnedDown reports whether a move counts as late however soon it ended.
+func turnedDown(m *apiv1.Move) bool {
+	return m.GetState() == apiv1.MoveState_MOVE_STATE_REFUSED || m.GetState() == apiv1.MoveState_MOVE_STATE_FAILED
+}
+
+// outranLink reports whether a move was refused because its desktop changed faster than a link carries.
+// The history keeps only the words of package policy, which says that such a move cannot, or does not, converge.
+func outranLink(m *apiv1.Move) bool {
+	return turnedDown(m) && strings.Contains(m.GetReason(), "not converge")
+}
+
+// limiting returns the link that limited a move, unless the move was mostly held, or its links had room.
+// Where it queued only breaks a tie, since a scheduler also holds back a flow that the other end has no room for.
 func limiting(m *apiv1.Move, traffic map[string][]*apiv1.Traffic) (_ end, ok bool) {
 	spent := m.GetTimeSpent()
 	queued, sending := spent.GetQueued().AsDuration(), spent.GetSending().AsDuration()
@@ -33,33 +45,46 @@ func limiting(m *apiv1.Move, traffic map[string][]*apiv1.Traffic) (_ end, ok boo
 		return end{}, false
 	}
 	in, out := end{m.GetTo(), In}, end{m.GetFrom(), Out}
-	inFor, inCapacity := fullDuring(m, traffic[in.site], (*apiv1.Traffic).GetIn)
-	outFor, outCapacity := fullDuring(m, traffic[out.site], (*apiv1.Traffic).GetOut)
-	inFull, outFull := 2*inFor >= queued+sending, 2*outFor >= queued+sending
+	queue, inQueue := map[string]end{in.site: in, out.site: out}[spent.GetQueuedAt()]
+	inQueue = inQueue && queued > sending
+	inFor, inCapacity := fullIn(touched(m, traffic[in.site]), (*apiv1.Traffic).GetIn)
+	outFor, outCapacity := fullIn(touched(m, traffic[out.site]), (*apiv1.Traffic).GetOut)
 	switch {
-	case inFull == outFull && queued > sending && spent.GetQueuedAt() == out.site:
-		return out, true
-	case inFull == outFull && queued > sending && spent.GetQueuedAt() == in.site:
+	case 2*max(inFor, outFor) < queued+sending:
+		var recorded time.Duration
+		for _, t := range touched(m, traffic[queue.site]) {
+			recorded += t.GetLength().AsDuration()
+		}
+		return queue, inQueue && 2*recorded < queued+sending // with little record of that link, the queue is all the evidence
+	case 2*inFor > 3*outFor:
 		return in, true
-	case outFull && (!inFull || outCapacity < inCapacity):
+	case 2*outFor > 3*inFor:
+		return out, true
+	case inQueue:
+		return queue, true
+	case outCapacity < inCapacity:
 		return out, true
 	}
-	return in, inFull
+	return in, true
 }
 
-// fullDuring returns for how long a link was full in the periods that a move touches, and its least capacity while it was.
-func fullDuring(m *apiv1.Move, periods []*apiv1.Traffic, side func(*apiv1.Traffic) *apiv1.LinkUse) (full time.Duration, capacity uint64) {
+// touched returns the periods in which a move was under way.
+func touched(m *apiv1.Move, periods []*apiv1.Traffic) []*apiv1.Traffic {
 	began := m.GetRequested().AsTime()
 	ended := began.Add(m.GetTook().AsDuration())
-	first := sort.Search(len(periods), func(i int) bool {
+	periods = periods[sort.Search(len(periods), func(i int) bool {
 		return periods[i].GetStart().AsTime().Add(periods[i].GetLength().AsDuration()).After(began)
-	})
-	for _, t := range periods[first:] {
-		if t.GetStart().AsTime().After(ended) {
-			break
-		}
+	}):]
+	return periods[:sort.Search(len(periods), func(i int) bool { return periods[i].GetStart().AsTime().After(ended) })]
+}
+
+// fullIn returns for how long moves and users filled a link, and its least capacity while it was full.
+// Copying ahead gives way to moves, so its share of the time counts as room.
+func fullIn(periods []*apiv1.Traffic, side func(*apiv1.Traffic) *apiv1.LinkUse) (full time.Duration, capacity uint64) {
+	for _, t := range periods {
 		if use := side(t); use.GetFull().AsDuration() > 0 {
-			if full += use.GetFull().AsDuration(); capacity == 0 || use.GetCapacity() < capacity {
+			ahead := float64(use.GetCopyAheadBytes()) / float64(max(use.GetCopyAheadBytes()+use.GetMoveBytes()+use.GetUserBytes(), 1))
+			if full += time.Duration((1 - ahead) * float64(use.GetFull().AsDuration())); capacity == 0 || use.GetCapacity() < capacity {
 				capacity = use.GetCapacity()
 			}
 		}

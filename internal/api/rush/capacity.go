@@ -36,7 +36,7 @@ func AddNeeds(report *apiv1.ReportRushResponse, moves []*apiv1.Move, due time.Du
 // leastRate returns the bytes a second that carry what the moves sent by their due times, or zero if one has more to send.
 // All have equally long, so no order does better than that of their requests.
 func leastRate(moves []*apiv1.Move, due time.Duration) uint64 {
-	if slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return m.GetEnded() == nil }) {
+	if slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return m.GetEnded() == nil || outranLink(m) }) {
 		return 0
 	}
 	slices.SortFunc(moves, func(a, b *apiv1.Move) int { return Later(b, a) })

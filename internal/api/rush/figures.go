@@ -24,12 +24,12 @@ func figures(moves []*apiv1.Move) *apiv1.MoveFigures {
 			f.Uncounted++
 			continue
 		}
-		switch state := m.GetState(); {
+		switch {
 		case m.GetEnded() == nil:
 			f.Overdue++
-		case state == apiv1.MoveState_MOVE_STATE_REFUSED || state == apiv1.MoveState_MOVE_STATE_FAILED:
+		case turnedDown(m):
 			f.RefusedOrFailed++
-		case state == apiv1.MoveState_MOVE_STATE_ARRIVED:
+		case m.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED:
 			waits = append(waits, m.GetTook().AsDuration())
 		}
 		if m.GetFreeze() != nil {

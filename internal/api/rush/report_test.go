@@ -108,6 +108,38 @@ func TestAReportBlamesTheLinkThatLimitedAMove(t *testing.T) {
 	}
 }
 
+func TestAReportDoesNotBlameALinkThatHadRoomForMoves(t *testing.T) {
+	use := func(capacity uint64, full time.Duration, moves, ahead uint64) []*apiv1.Traffic {
+		period := minute(0, capacity, full)
+		period.In.MoveBytes, period.In.CopyAheadBytes = moves, ahead
+		return []*apiv1.Traffic{period}
+	}
+	thin := map[end]uint32{{"town", In}: 1}
+	for name, c := range map[string]struct {
+		hills, town []*apiv1.Traffic
+		want        map[end]uint32
+	}{
+		"copying ahead filled the wide one": {use(30, 55*time.Second, 40, 160), use(8, 42*time.Second, 40, 0), thin},
+		"other moves filled it briefly":     {use(30, 15*time.Second, 90, 0), use(8, 42*time.Second, 40, 0), thin},
+		"neither was full":                  {use(30, 0, 1, 0), use(8, 0, 1, 0), map[end]uint32{}},
+	} {
+		m := arrival("d", 20*time.Second, "hills")
+		m.Punctuality, m.TimeSpent.Queued, m.TimeSpent.Sending = apiv1.Punctuality_PUNCTUALITY_LATE, durationpb.New(15*time.Second), durationpb.New(5*time.Second)
+		require.Equal(t, c.want, blame([]*apiv1.Move{m}, map[string][]*apiv1.Traffic{"hills": c.hills, "town": c.town}), name)
+	}
+}
+
+func TestALinkIsBlamedOnlyForRefusalsThatItCaused(t *testing.T) {
+	for reason, want := range map[string]uint32{"site town is being drained": 0, "it cannot converge": 1, "it does not converge": 1} {
+		m := arrival("d", 2*time.Minute+time.Second, "town")
+		m.State, m.Reason, m.Punctuality = apiv1.MoveState_MOVE_STATE_REFUSED, reason, apiv1.Punctuality_PUNCTUALITY_LATE
+		r := Report([]*apiv1.Move{m}, map[string][]*apiv1.Traffic{"town": {minute(0, 2, time.Minute), minute(1, 2, time.Minute)}}, dawn.Add(time.Hour))
+		AddNeeds(r, []*apiv1.Move{m}, 15*time.Minute)
+		require.Equal(t, want, r.GetLinks()[0].GetMadeLate(), reason)
+		require.Zero(t, r.GetLinks()[0].GetNeededCapacity(), "what it sent says nothing of what it needed")
+	}
+}
+
 func TestAReportGivesTheCapacityThatALinkHadAndNeeded(t *testing.T) {
 	const due = 1000 * time.Second
 	var moves []*apiv1.Move

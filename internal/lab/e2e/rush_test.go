@@ -57,6 +57,7 @@ func TestAnOperatorLearnsWhoWasLateAndWhy(t *testing.T) {
 	says(`west in +\d +[\d.]+% +[1-3] `, "rush", "report")
 	w.must("site", "uplink", "west", "--mbit", "0")
 	says(`west in needed a capacity of at least [\d.]+ Mbit/s`, "rush", "report")
+	says(`north out +\d +[\d.]+% +0 `, "rush", "report", "--site", "north")
 
 	t.Log("A link's history outlives the daemons that measured it.")
 	sent := move(w.boot("dense", dense(8)), south).GetBytesSent()

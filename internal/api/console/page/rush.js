@@ -42,7 +42,7 @@ function linkCard(links, chosen, params) {
     count(counted(l.moves)), shareBadge(l.moves.onTimePercent), l.madeLate ? h('b', {}, count(l.madeLate)) : '0', l.moves.wait ? span(seconds(l.moves.wait.median)) : '–',
     count(num(l.use.longestQueue)), l.use.capacity ? rate(l.use.capacity) : '–', seconds(l.use.full) ? span(seconds(l.use.full)) : '–',
     bytes(l.use.moveBytes), bytes(l.use.copyAheadBytes), bytes(l.use.userBytes)))
-  return card('Links', muted('The one whose queue made the most moves late comes first'), h('div', { id: 'links' },
+  return card('Links', muted('The one that made the most moves late comes first'), h('div', { id: 'links' },
     table(['Link', '#Moves', '#On time', '#Made late', '#Median wait', '#Longest queue', '#Capacity', '#Full for', '#For moves', '#Ahead', '#For users'], rows)),
   links.length > rows.length && h('footer', {}, button(`Show all ${links.length}`, () => narrow({ links: 'all' }))))
 }
