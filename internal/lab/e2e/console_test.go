@@ -17,6 +17,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -67,12 +68,23 @@ func (b tab) has(selector, pattern string) {
 }
 
 // press waits for an element, and gives it the focus and then the keys.
+// The page may replace the element in between, as a list does when a search ends. The first key then goes to no element, and is sent again.
 func (b tab) press(selector, keys string) {
 	b.t.Helper()
+	first, size := utf8.DecodeRuneInString(keys)
 	b.eventually(func(t *assert.CollectT) {
-		assert.True(t, evaluate[bool](t, b, "(e => (e?.focus(), document.activeElement === e))(document.querySelector(%q))", selector), selector)
+		require.True(t, evaluate[bool](t, b, `(e => {
+			e?.focus()
+			window.pressed = false
+			e?.addEventListener(%t && e.matches('a, button') ? 'click' : 'keydown', () => { window.pressed = true }, { once: true })
+			return document.activeElement === e
+		})(document.querySelector(%q))`, keys == kb.Enter, selector), selector)
+		if keys != "" {
+			require.NoError(t, b.try(chromedp.KeyEvent(string(first))))
+			require.True(t, evaluate[bool](t, b, "window.pressed"), "the key missed %s", selector)
+		}
 	})
-	b.do(chromedp.KeyEvent(keys))
+	b.do(chromedp.KeyEvent(keys[size:]))
 }
 
 // visit goes to an address that differs from the tab's only in its fragment.

@@ -12,7 +12,7 @@ const recalledMoves = 1000
 
 /** @param {Standby} s */
 function standbyState(s) {
-  if (s.error) return badge('unreachable')
+  if (s.error) return [badge('unreachable'), h('span.prose', {}, s.error)]
   if (s.obstacle) return [badge('blocked', 'warn'), h('span.prose', {}, s.obstacle)]
   if (!s.keeper) return badge(s.refreshed ? 'planned' : 'no copy')
   if (!s.refreshed) return badge('resting')
@@ -21,7 +21,7 @@ function standbyState(s) {
 
 /** @param {Standby} s */
 function standbyRow(s) {
-  return row({ 'data-key': s.site, title: s.error }, s.site, standbyState(s), s.keeper ?? muted('–'),
+  return row({ 'data-key': s.site }, s.site, standbyState(s), s.keeper ?? muted('–'),
     s.compared ? bytes(s.bytesBehind) : muted('–'), muted(s.compared ? ago(s.compared) : '–'), muted(s.diskAsOf ? ago(s.diskAsOf) : '–'))
 }
 

@@ -6,7 +6,7 @@ import { h } from './dom.js'
 import { ago, bytes, date, plural, word } from './format.js'
 import { inFlight } from './move.js'
 import { badge, button, desktopLink, empty, muted, notice, row, searchBox, segments, siteChoice, staleness, table } from './parts.js'
-import { cluster, href, isSilent, may, narrow, poll } from './state.js'
+import { href, may, narrow, poll, silentSites } from './state.js'
 
 const refreshEvery = 3000
 const shownStandbys = 3
@@ -38,7 +38,7 @@ export function desktops(params) {
   const { q = '', site = '', filter = '' } = params, before = params.pages?.split(' ') ?? []
   const answer = poll('SearchDesktops', {
     query: q, site, filter: filter ? `DESKTOP_FILTER_${filter.toUpperCase()}` : undefined, after: before.at(-1) ?? '',
-    silentSites: cluster.sites.filter(isSilent).map(k => k.site.name),
+    silentSites: silentSites(),
   }, refreshEvery)
   shown = answer.value ?? (answer.error ? undefined : shown)
   const list = shown?.desktops ?? [], silent = shown?.unreachableSites

@@ -58,7 +58,9 @@ late.length > shownMoves && h('footer', {}, muted(`For all ${count(late.length)}
 /** @param {Record<string, string>} params */
 export function forecast(params) {
   const linkMbit = params.faster && params.mbit ? { [params.faster]: Number(params.mbit) } : {}
-  const answer = poll('ForecastRush', { linkMbit, commuters: Number(params.commuters) || 1 }, refreshEvery), f = answer.value
+  const commuters = Number(params.commuters || 1)
+  if (!(commuters > 0)) return [whatIf(params), notice('warn', 'The factor for commuters must be above 0.')]
+  const answer = poll('ForecastRush', { linkMbit, commuters }, refreshEvery), f = answer.value
   if (!f) return [whatIf(params), staleness(answer) ?? empty('Playing the next day…')]
   const r = f.expected, { total } = r, sites = (f.sites ?? []).filter(s => s.moves), chosen = sites.find(s => s.site === params.link) ?? sites[0]
   const short = sites.filter(s => num(s.neededMbit) > s.mbit)

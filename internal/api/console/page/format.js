@@ -15,18 +15,24 @@ export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`
 /** @template T @param {T[]} items @param {(item: T) => Uint64 | number | undefined} figure */
 export const sum = (items, figure) => items.reduce((total, item) => total + num(figure(item)), 0)
 
-/** @param {number} n @param {number} step @param {string[]} units */
-function scaled(n, step, units) {
+/** @param {number} value @param {number} digits */
+const halfUp = (value, digits) => Number(value.toFixed(digits))
+
+/** @param {number} value @param {number} digits */
+const halfEven = (value, digits) => value * 2 ** (digits + 1) % 2 === 1 ? Math.round(value * 10 ** digits / 2) * 2 / 10 ** digits : halfUp(value, digits)
+
+/** @param {number} n @param {number} step @param {string[]} units @param {typeof halfUp} round as the commands do for that unit */
+function scaled(n, step, units, round) {
   const i = Math.min(Math.floor(Math.log2(Math.max(n, 1)) / Math.log2(step)), units.length - 1)
   const value = n / step ** i
-  return `${Number(value.toFixed(value < 10 ? 1 : 0))} ${units[i]}`
+  return `${round(value, value < 10 ? 1 : 0)} ${units[i]}`
 }
 
 /** @param {Uint64 | number | undefined} n */
-export const bytes = n => scaled(num(n), 1024, ['B', 'KiB', 'MiB', 'GiB', 'TiB'])
+export const bytes = n => scaled(num(n), 1024, ['B', 'KiB', 'MiB', 'GiB', 'TiB'], halfUp)
 
 /** @param {Uint64 | number | undefined} bytesPerSecond */
-export const rate = bytesPerSecond => scaled(num(bytesPerSecond) * 8, 1000, ['bit/s', 'kbit/s', 'Mbit/s', 'Gbit/s'])
+export const rate = bytesPerSecond => scaled(num(bytesPerSecond) * 8, 1000, ['bit/s', 'kbit/s', 'Mbit/s', 'Gbit/s'], halfEven)
 
 /** @param {number} s */
 export function span(s) {

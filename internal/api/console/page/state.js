@@ -8,6 +8,10 @@ const oldAfter = 4000
 const reconnectAfter = 8000
 const retryAfter = 1000
 
+/** An answer is old once the next is so long overdue. A call that is repeated less often is tried again this soon after an error. */
+const overdueAfter = 10000
+const lookEvery = 100
+
 /**
  * A site as it was last heard. If it has never been, it has only names.
  * @typedef {Observation & {heard?: number, error?: string}} Known
@@ -108,15 +112,18 @@ export async function run(paint) {
 }
 
 /**
- * The last answer, and the error of any call since.
+ * The last answer, and why it no longer holds, such as the error of a call since.
  * @template T @typedef {{value?: T, heard?: number, error?: string}} Answer
  */
 
-/** @type {Map<string, Answer<any> & {wanted: boolean, stop: AbortController}>} */
+/** @type {Map<string, Answer<any> & {silent?: string, wanted: boolean, stop: AbortController}>} */
 const polls = new Map()
+
+export const silentSites = () => cluster.sites.filter(isSilent).map(k => k.site.name)
 
 /**
  * Returns the latest answer to a call, which is repeated for as long as each drawing of the page asks for it.
+ * It is repeated at once when a site falls silent or answers again, and when it has fallen due in a tab that comes back into view.
  * @template {keyof Procedures} P
  * @param {P} procedure @param {Procedures[P][0]} request @param {number} everyMs
  * @param {number} [hours] if given, each call is about this many hours before it
@@ -126,17 +133,24 @@ export function poll(procedure, request, everyMs, hours) {
   const key = JSON.stringify([procedure, request, hours])
   const p = polls.get(key) ?? { wanted: true, stop: new AbortController() }
   async function repeat() {
-    for (const { signal } = p.stop; !signal.aborted; await sleep(p.error ? Math.max(everyMs, retryAfter) : everyMs)) {
-      if (document.hidden) continue
+    let due = 0, asked = ''
+    for (const { signal } = p.stop; !signal.aborted; await sleep(lookEvery)) {
+      const silent = String(silentSites())
+      if (document.hidden || Date.now() < due && silent === asked) continue
+      asked = silent
       await call(procedure, hours ? { ...request, since: new Date(Date.now() - hours * 3600000).toISOString() } : request, signal).then(
-        value => Object.assign(p, { value, heard: Date.now(), error: undefined }),
+        value => Object.assign(p, { value, silent, heard: Date.now(), error: undefined }),
         error => Object.assign(p, { error: explain(error) }))
+      due = Date.now() + (p.error ? Math.min(Math.max(everyMs, retryAfter), overdueAfter) : everyMs)
       redraw()
     }
   }
   if (!polls.has(key)) repeat()
   polls.set(key, Object.assign(p, { wanted: true }))
-  return p
+  if (p.error || !p.heard) return p
+  const silent = silentSites()
+  if (everyMs > overdueAfter && p.silent !== String(silent)) return { ...p, error: `${silent.length ? `No answer from ${silent.join(', ')}` : 'Every site answers now'}. Asking again…` }
+  return Date.now() > p.heard + everyMs + overdueAfter ? { ...p, error: 'Asking again…' } : p
 }
 
 /** The place is in the fragment, as #VIEW?KEY=VALUE, so that the back button and bookmarks work. */
