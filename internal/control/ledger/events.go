@@ -21,7 +21,7 @@ const (
 const (
 	ActionRequest  = "move.request"
 	ActionLeft     = "move.left"     // at the source of a move between sites
-	ActionMeasured = "move.measured" // the figures of an arrival that was recorded without them
+	ActionMeasured = "move.measured" // the figures of a move whose end was recorded without them
 	ActionStalled  = "desktop.stalled"
 	ActionRebooted = "desktop.rebooted"
 )

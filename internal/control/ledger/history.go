@@ -80,6 +80,11 @@ type Move struct {
 // Target returns the node that the move names, or else its site.
 func (m *Move) Target() string { return cmp.Or(string(m.ToNode), string(m.To)) }
 
+// Unmeasured reports whether the move was cut short by something other than its sender, which alone has its figures.
+func (m *Move) Unmeasured() bool {
+	return m.Outcome != Pending && m.Outcome != Arrived && !m.Report.measured()
+}
+
 // A Report holds a move's figures.
 type Report struct {
 	Rounds    int
@@ -261,7 +266,7 @@ func (d *Desktop) skipIfThere(now time.Time) {
 	}
 }
 
-// EndMove ends a move that has not arrived. It does nothing to one that has ended.
+// EndMove ends a move that has not arrived. One that was ended without its figures is only given those.
 type EndMove struct {
 	Name, ID string
 	Outcome  Outcome
@@ -274,6 +279,9 @@ func (c EndMove) apply(t *txn) error {
 		if m := d.Pending(); m != nil && m.ID == c.ID {
 			m.Report = t.kept(c.Report)
 			d.end(t.now, c.Outcome, c.Reason)
+		} else if m := d.Move(c.ID); m != nil && c.ID != "" && m.Unmeasured() && c.Report.measured() && t.Guarded() {
+			m.Report = c.Report
+			t.noteMove(d, ActionMeasured, m, m.By, "")
 		}
 		return nil
 	})

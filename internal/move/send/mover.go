@@ -154,6 +154,9 @@ func (m *Mover) Changed(record *ledger.Desktop) {
 	defer m.mu.Unlock()
 	d, from := m.desktops[record.Name], m.origins[record.Name]
 	delete(m.origins, record.Name)
+	if d != nil {
+		m.reportEnded(d, record)
+	}
 	if d != nil && (!hosted || record.Epoch != d.source.Record.Epoch) {
 		d.cancel()
 		delete(m.desktops, record.Name)
