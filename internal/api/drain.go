@@ -123,7 +123,9 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 		steps := state.Evacuation(time.Now())
 		for _, node := range slices.Sorted(maps.Keys(state.Drains)) {
 			own := slices.DeleteFunc(slices.Clone(steps), func(step ledger.Step) bool { return state.Burden(step.Desktop, node) == ledger.Clear })
-			drains, left = append(drains, s.describeDrain(state, node, own)), append(left, own)
+			drain := s.describeDrain(state, node, own)
+			drain.RemovalOvertaken = drain.GetRemoving() && state.Countermanded(s.order(ctx, ledger.StartDrain{Node: node, Removing: true}, string(node)))
+			drains, left = append(drains, drain), append(left, own)
 			if n := state.Nodes[node]; n.Health == ledger.Up && n.Version >= ledger.MendsSince {
 				up = append(up, node)
 			}

@@ -173,7 +173,11 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 		return noQuorum(node.Site())
 	}
 	for _, d := range answer.GetDrains() {
-		if d.GetTarget() == string(node) && d.GetRemoving() && d.GetDesktops()+d.GetReplicas() == 0 {
+		switch {
+		case d.GetTarget() != string(node):
+		case d.GetRemovalOvertaken():
+			return fmt.Errorf("node %s %w, by a drain: repeat 'driftdesk node remove' to lock it out", node, ledger.ErrOvertaken)
+		case d.GetRemoving() && d.GetDesktops()+d.GetReplicas() == 0:
 			return nil
 		}
 	}

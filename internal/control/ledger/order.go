@@ -44,6 +44,7 @@ const (
 	aspectCommute
 	aspectMove
 	aspectHardware
+	aspectTokens // marked by a revocation of all its user's tokens
 )
 
 // A mark is the latest order that changed an aspect or a setting.
@@ -156,6 +157,9 @@ func (o Order) apply(t *txn) error {
 		}
 		return err
 	}
+	if _, issues := o.Command.(AddToken); issues && t.Guarded() && o.Seen != nil && o.yields(d.Marks[aspectTokens], false) {
+		return d.Marks[aspectTokens].refusal("desktop " + d.Name)
+	}
 	changes, _ := aspects(o.Command)
 	if o.Seen != nil && o.repeats(d.Marks[changes]) {
 		return nil
@@ -206,6 +210,16 @@ func (t *txn) mark(name string, a aspect, m mark) {
 		marks[a], d.Marks = m, marks
 		return nil
 	})
+}
+
+// markRevocation calls off the tokens for a user that are still on their way to the site's desktops.
+func (t *txn) markRevocation(user string) {
+	if !t.Guarded() {
+		return
+	}
+	for _, name := range t.matching(func(d *Desktop) bool { return d.Presence == Resident && d.User == user }) {
+		t.mark(name, aspectTokens, mark{Revision: t.Desktop(name).Revision() + 1, Action: "token.revoke"})
+	}
 }
 
 // Handled reports whether the desktop has been started or stopped since it was seen, and whether its hardware has been set.

@@ -75,6 +75,7 @@ func (c Revoke) apply(t *txn) error {
 			known.Tokens[r.Token] = true
 		case r.Before.After(known.Users[r.User]):
 			known.Users[r.User] = r.Before
+			t.markRevocation(r.User)
 		}
 		t.owe(r, c.Tell)
 	}

@@ -58,6 +58,12 @@ func (s *State) Overtaken(o Order) error {
 	return nil
 }
 
+// Countermanded reports whether the latest order for a setting, if there has been any, says something other than this one.
+func (s *State) Countermanded(o Order) bool {
+	o.Seen = &Seen{Revision: 1} // as if its sender had looked before every order
+	return s.Overtaken(o) != nil
+}
+
 func (o Order) applyToSetting(t *txn, changes setting) error {
 	if t.Version < revisionsSince {
 		return t.obey(o.Command, o.Event)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,20 +24,31 @@ func TestAMoveThatIsCutShortKeepsWhatItSent(t *testing.T) {
 		return bytes
 	}
 	move(w.idle("scout"), west) // so that the layer is there
-	for _, cut := range []func(){func() { request(d, north) }, func() { w.must("desktop", "stop", d.name) }} {
-		id := request(d, west)
-		var before uint64
-		w.eventually(func(t *assert.CollectT) {
-			before = sent(t, id)
-			assert.Positive(t, before)
-		})
-		cut()
-		w.eventually(func(t *assert.CollectT) {
-			moves := d.show().GetMoves()
-			m := moves[slices.IndexFunc(moves, func(m *apiv1.Move) bool { return m.GetId() == id })]
-			assert.NotNil(t, m.GetEnded())
-			assert.GreaterOrEqual(t, m.GetBytesSent(), before)
-			assert.Equal(t, m.GetBytesSent(), sent(t, id), "in the history")
-		})
-	}
+	id := request(d, west)
+	var before uint64
+	w.eventually(func(t *assert.CollectT) {
+		before = sent(t, id)
+		assert.Positive(t, before)
+	})
+	request(d, north)
+	w.eventually(func(t *assert.CollectT) {
+		m := d.show().GetMoves()[0]
+		assert.Equal(t, superseded, m.GetState())
+		assert.GreaterOrEqual(t, m.GetBytesSent(), before)
+		assert.Equal(t, m.GetBytesSent(), sent(t, id), "in the history")
+	})
+}
+
+func TestADeletedDesktopIsNotCountedAsDegraded(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("stayer")
+	w.idle("leaver")
+	w.must("desktop", "delete", "leaver")
+	w.hit(w.KillDaemon, w.Nodes(north)[2])
+	w.eventually(func(t *assert.CollectT) {
+		status, err := w.api.Status(w.soon(), &apiv1.StatusRequest{Site: string(north)})
+		require.NoError(t, err)
+		assert.Regexp(t, "fewer than three current replicas.*leaver", status.GetSites()[0].GetAlarms())
+		assert.EqualValues(t, 1, status.GetSites()[0].GetDegradedDesktops())
+	})
 }

@@ -2,7 +2,7 @@ package send
 
 import "github.com/driftdesk/driftdesk/internal/control/ledger"
 
-// reportEnded gives the ledger the figures of a move that it has just ended by itself, as for a later request, a stop or a drain.
+// reportEnded gives the ledger the figures of a move that it has just ended by itself, as for a later request or a drain.
 // It is called on the agent's loop with mu held, before the senders are given their new goals.
 func (m *Mover) reportEnded(d *desktop, record *ledger.Desktop) {
 	for _, s := range d.senders {
