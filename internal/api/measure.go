@@ -83,12 +83,13 @@ func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.Desktop
 			}
 		}
 	})
+	lost := s.lostSites()
 	for _, v := range views {
 		usage := s.Usage(v.Name)
 		m := &apiv1.DesktopMeasures{
 			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, Routine: wire.Append(nil, v.Routine()),
 			MemoryBytes: uint64(v.Spec.MemoryBytes), WholeBytes: uint64(overlays[v.Name] + v.Spec.MemoryBytes/encodedPart), HotBytes: uint64(leastReturn(v.Moves)),
-			ChurnBytesPerSecond: usage.Churn, StandbySites: texts(standbySites(v.Desktop)), LackingBytes: map[string]uint64{},
+			ChurnBytesPerSecond: usage.Churn, StandbySites: texts(standbySites(v.Desktop, lost)), LackingBytes: map[string]uint64{},
 		}
 		if move := v.Pending(); move != nil && move.To != v.Site {
 			m.MovingTo = string(move.To)

@@ -76,11 +76,12 @@ func (s *server) searchHere(q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDeskto
 		return nil, err
 	}
 	answer := &apiv1.SearchDesktopsResponse{Matches: uint32(matches), More: more}
+	lost := s.lostSites()
 	for i, v := range views {
 		d := &apiv1.DesktopSummary{Name: v.Name, Site: string(v.Site), Epoch: uint64(v.Epoch), Hearsay: v.Presence != ledger.Resident}
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
-			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop)), s.outline(v), page[i].degraded, v.Pin != nil
+			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
 			d.Deletion = describeDeletion(v.Deletion)
 		}
 	}

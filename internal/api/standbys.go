@@ -43,7 +43,7 @@ func (s *server) ListStandbys(ctx context.Context, q *apiv1.ListStandbysRequest)
 			pinned = fmt.Errorf("it %w", ledger.ErrPinned)
 		}
 		sought := soughtSites(v)
-		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop), sought))))
+		sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(standbySites(v.Desktop, s.lostSites()), sought))))
 		answer, before := new(apiv1.ListStandbysResponse), s.Lags(v.Name)
 		for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListStandbysResponse, error) {
 			if s.siteLost(site) {
@@ -132,9 +132,9 @@ func soughtSites(d view) []cluster.Site {
 	return d.likelySites()
 }
 
-// standbySites returns the other sites to which a resident has been copied.
-func standbySites(d *ledger.Desktop) []cluster.Site {
-	return slices.DeleteFunc(slices.Clone(d.Standbys), func(site cluster.Site) bool { return site == d.Site })
+// standbySites returns the other sites to which a resident has been copied, except those that are lost.
+func standbySites(d *ledger.Desktop, lost []cluster.Site) []cluster.Site {
+	return slices.DeleteFunc(slices.Clone(d.Standbys), func(site cluster.Site) bool { return site == d.Site || slices.Contains(lost, site) })
 }
 
 func (s *server) PrepareMove(ctx context.Context, q *apiv1.PrepareMoveRequest) (*apiv1.PrepareMoveResponse, error) {

@@ -122,7 +122,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			troubles.add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Nodes[d.Heir].Unable[d.Spec.Guest]), d.Name)
 		}
 		if state.Degraded(d) {
-			status.DegradedDesktops++
+			if d.InUse() { // as for Desktops, of which these are a part
+				status.DegradedDesktops++
+			}
 			troubles.add("fewer than three current replicas", d.Name)
 		}
 	}

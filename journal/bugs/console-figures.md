@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheConsoleRoundsAndRefusesAsTheCommandsDo`, `TestADeletedDesktopIsNotCountedAsDegraded` and `TestReportsAndForecastsNameALostSite`.
+**Test.** `TestTheConsoleRoundsAndRefusesAsTheCommandsDo`, `TestADeletedDesktopIsNotCountedAsDegraded` and `TestALostSiteIsNoStandby`.

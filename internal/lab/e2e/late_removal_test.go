@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -22,5 +23,5 @@ func TestALateRemovalIsRefusedAfterADrain(t *testing.T) {
 		_, err := w.api.ExpelNode(w.soon(), &apiv1.ExpelNodeRequest{Node: node, OnlyIfEmptied: true})
 		return err
 	})
-	require.Contains(t, w.must("node", "remove", node, "--yes"), "has been removed")
+	w.retire(cluster.Node(node))
 }

@@ -52,3 +52,20 @@ func TestADeletedDesktopIsNotCountedAsDegraded(t *testing.T) {
 		assert.EqualValues(t, 1, status.GetSites()[0].GetDegradedDesktops())
 	})
 }
+
+func TestALostSiteIsNoStandby(t *testing.T) {
+	w := onLoopback(t)
+	move(w.give("bob", "back", south), north)
+	standbys := func(want ...string) {
+		w.eventually(func(t *assert.CollectT) {
+			found, err := w.api.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Site: string(north)})
+			require.NoError(t, err)
+			require.Len(t, found.GetDesktops(), 1)
+			assert.Equal(t, want, found.GetDesktops()[0].GetStandbySites())
+		})
+	}
+	standbys(string(south))
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--yes")
+	standbys()
+}
