@@ -10037,9 +10037,11 @@ type Drain struct {
 	// What holds it up, each with the desktops concerned.
 	Obstacles []string `protobuf:"bytes,13,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
 	// Why stopping the node now would do harm, even if it is empty.
-	Cautions      []string `protobuf:"bytes,14,rep,name=cautions,proto3" json:"cautions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cautions []string `protobuf:"bytes,14,rep,name=cautions,proto3" json:"cautions,omitempty"`
+	// A plain drain was ordered after the removal. The node is still emptied, but is not locked out until its removal is ordered again.
+	RemovalOvertaken bool `protobuf:"varint,15,opt,name=removal_overtaken,json=removalOvertaken,proto3" json:"removal_overtaken,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -10168,6 +10170,13 @@ func (x *Drain) GetCautions() []string {
 		return x.Cautions
 	}
 	return nil
+}
+
+func (x *Drain) GetRemovalOvertaken() bool {
+	if x != nil {
+		return x.RemovalOvertaken
+	}
+	return false
 }
 
 type StartDrainRequest struct {
@@ -13979,7 +13988,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06freeze\x18\f \x01(\v2\x19.google.protobuf.DurationR\x06freeze\x121\n" +
 	"\x06queued\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06queued\x12\x1f\n" +
 	"\vmoves_ahead\x18\x0e \x01(\rR\n" +
-	"movesAhead\"\x93\x03\n" +
+	"movesAhead\"\xc0\x03\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x120\n" +
@@ -13995,7 +14004,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bstandbys\x18\v \x01(\rR\bstandbys\x12\x12\n" +
 	"\x04seat\x18\f \x01(\bR\x04seat\x12\x1c\n" +
 	"\tobstacles\x18\r \x03(\tR\tobstacles\x12\x1a\n" +
-	"\bcautions\x18\x0e \x03(\tR\bcautions\"k\n" +
+	"\bcautions\x18\x0e \x03(\tR\bcautions\x12+\n" +
+	"\x11removal_overtaken\x18\x0f \x01(\bR\x10removalOvertaken\"k\n" +
 	"\x11StartDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\bremoving\x18\x02 \x01(\bR\bremoving\x12\x0e\n" +
