@@ -28,7 +28,11 @@ func confined(program string, arguments ...string) *exec.Cmd {
 // confine returns only if it fails. On a kernel without Landlock it confines nothing.
 func confine(variable string) error {
 	command := strings.Split(variable, "\n")
-	bin := filepath.Dir(command[0])
+	program, err := filepath.EvalSymlinks(command[0])
+	if err != nil {
+		return err
+	}
+	bin := filepath.Dir(program)
 	readable := []string{bin, "/proc", "/sys", "/etc/qemu"}
 	for _, prefix := range []string{"/", "/usr", "/usr/local", filepath.Dir(bin)} {
 		for _, dir := range []string{"bin", "lib", "lib64", "libexec", "share"} {
@@ -36,7 +40,7 @@ func confine(variable string) error {
 		}
 	}
 	runtime.LockOSThread() // the signal at the supervisor's death is the thread's
-	err := landlock.V3.BestEffort().RestrictPaths(
+	err = landlock.V3.BestEffort().RestrictPaths(
 		landlock.RODirs(readable...).IgnoreIfMissing(),
 		landlock.ROFiles("/etc/ld.so.cache", "/etc/localtime").IgnoreIfMissing(),
 		landlock.RWFiles("/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm").IgnoreIfMissing(),

@@ -30,3 +30,13 @@ func TestAConfinedProgramReadsOnlyItsOwnFolder(t *testing.T) {
 	require.Error(t, err)
 	require.NotContains(t, output, "content")
 }
+
+func TestAConfinedProgramMayBeALinkToAnotherPrefix(t *testing.T) {
+	program, link := filepath.Join(t.TempDir(), "program"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.WriteFile(program, []byte("#!/bin/sh\n"), 0o700))
+	require.NoError(t, os.Symlink(program, link))
+	cmd := confined(link)
+	cmd.Dir = t.TempDir()
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
