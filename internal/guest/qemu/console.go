@@ -86,7 +86,7 @@ func (c *console) serve(conn *session.Conn) {
 		position = c.said - min(c.said, scrollback)
 	}
 	if c.said-position > uint64(len(c.output)) { // what it has yet to be sent is gone
-		conn.Close()
+		conn.Overrun()
 		return
 	}
 	for position < c.said && conn.Room() > 0 {

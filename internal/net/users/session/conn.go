@@ -60,6 +60,11 @@ func (c *Conn) Write(p []byte) {
 // Close ends the connection after what has been written.
 func (c *Conn) Close() { c.state.closed = true }
 
+// Overrun is Close for a service that has lost output which was due. The client gets ErrBehind in place of the end of the data.
+func (c *Conn) Overrun() {
+	c.state.closed, c.state.ending = true, uint8(slices.Index(endings, ErrBehind))
+}
+
 // State returns the bytes that the service may keep with the connection.
 func (c *Conn) State() []byte { return c.state.own[:] }
 
@@ -165,7 +170,7 @@ func (c *Conn) serve() {
 		c.end()
 	}
 	if s.closed {
-		frame{kind: closeFrame, conn: s.id}.write(out)
+		frame{kind: closeFrame, conn: s.id, number: uint64(s.ending)}.write(out)
 		c.free()
 	}
 }

@@ -97,4 +97,5 @@ type connState struct {
 	ended      bool // the client will send no more
 	closed     bool // by the service, and the client is yet to be told
 	own        [StateSize]byte
+	ending     uint8 // a place in endings, once it is closed
 }

@@ -40,6 +40,7 @@ var (
 	ErrWentBack  = errors.New("the desktop has resumed from an earlier moment, since the site where it ran is lost")
 	ErrNoService = errors.New("the desktop has no such service")
 	ErrFull      = errors.New("the desktop has no room for another connection")
+	ErrBehind    = errors.New("its reader fell so far behind that output was lost")
 	ErrProtocol  = errors.New("the other end broke the protocol")
 )
 
@@ -114,7 +115,7 @@ const (
 	closeFrame            // its sender has forgotten the connection; the number is a place in endings
 )
 
-var endings = []error{io.EOF, ErrNoService, ErrFull}
+var endings = []error{io.EOF, ErrNoService, ErrFull, ErrBehind}
 
 // A frame is one record of the stream. Frames for a connection that has been forgotten are dropped.
 //

@@ -1,0 +1,53 @@
+package qemu
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+)
+
+type onlyConsole struct{ *console }
+
+func (onlyConsole) Accept(string) (uint8, error) { return consoleService, nil }
+func (c onlyConsole) Serve(conn *session.Conn)   { c.serve(conn) }
+
+func TestAConsolesReaderThatFallsBehind(t *testing.T) {
+	c, now := &console{transcript: new(transcript)}, clock.Time(time.Hour)
+	client := session.NewClient(now, 1)
+	var replies [][]byte
+	server := session.NewServer(now, session.ServerConfig{
+		Plan: sessionPlan, Memory: make([]byte, sessionPlan.Size()), Boot: 1, Epoch: 1, Handler: onlyConsole{c},
+		Send: func(_, packet []byte) { replies = append(replies, bytes.Clone(packet)) },
+	})
+	run := func() {
+		for range 100 {
+			now = now.Add(time.Millisecond)
+			client.Step(now, func(packet []byte) { server.Receive(now, []byte("route"), packet) })
+			for conn := range server.Conns(consoleService) {
+				c.serve(conn)
+			}
+			server.Step(now, time.Millisecond)
+			for _, packet := range replies {
+				client.Receive(now, packet)
+			}
+			replies = nil
+		}
+	}
+	pipe := client.Dial("console", func() {})
+	run()
+	accepted, err := pipe.Accepted()
+	require.True(t, accepted, err)
+
+	c.said += uint64(len(c.output)) + 1
+	run()
+	_, err = pipe.Read(make([]byte, 1))
+	require.NotErrorIs(t, err, io.EOF, "what it has read must not pass for the whole")
+	openbug.Shows(t, "console-drops-slow-reader", func(t openbug.T) { require.NoError(t, err) })
+}
