@@ -18,6 +18,11 @@ const (
 	askEvery    = time.Minute
 )
 
+// unexplainedAfter is how long the user waits to be told of a silence with its reason. The API may take half a minute to fail.
+const unexplainedAfter = 5 * time.Second
+
+var errUnexplained = errors.New("the cluster has yet to say why")
+
 // excuses say why a desktop in each state might not answer.
 var excuses = map[apiv1.DesktopState]string{
 	apiv1.DesktopState_DESKTOP_STATE_STOPPED:    "it is stopped, until an operator starts it",
@@ -48,6 +53,9 @@ func (h *driver) listen(ctx context.Context) {
 	} else if !s.asking && length >= s.asked+min(s.asked/2, askEvery) {
 		s.asking, s.asked = true, length
 		h.tasks.Go(func() { h.inquire(ctx) })
+	} else if s.told == "" && s.asking && length >= s.asked+unexplainedAfter-silentAfter && clock.Now().Sub(clock.Time(h.woke.Load())) >= unexplainedAfter {
+		s.told = errUnexplained.Error()
+		h.notify(Event{Kind: Silent, Err: errUnexplained})
 	}
 }
 

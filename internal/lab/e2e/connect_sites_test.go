@@ -98,3 +98,26 @@ func TestConnectAndItsNearestSite(t *testing.T) {
 		assert.NotContains(c, asked, follow.Requested)
 	})
 }
+
+func TestConnectTellsOfASilenceBeforeTheAPIHasFailed(t *testing.T) {
+	w := onLoopback(t)
+	w.give("ann", "anns", north)
+	var offline atomic.Bool
+	told := make(chan error, 1)
+	session, err := follow.Open(w.soon(), follow.Config{
+		Desktop: "anns", Settings: w.admin, Stay: true, Interval: 100 * time.Millisecond,
+		Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, protocol, address)
+			return picky{conn, func(access.Kind) bool { return offline.Load() }}, err
+		},
+		Notify: func(e follow.Event) {
+			if e.Kind == follow.Silent && offline.Load() && len(told) == 0 {
+				told <- e.Err
+			}
+		},
+	})
+	require.NoError(t, err)
+	defer session.Close()
+	offline.Store(true)
+	require.ErrorContains(t, <-told, "yet to say why")
+}
