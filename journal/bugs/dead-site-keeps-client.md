@@ -8,6 +8,6 @@
 
 **Fix.** The gateways of the desktop's site follow the others in the same race, and the policy is told if one wins.
 
-**Cost.** After an outage of the user's own, the desktop's site may win. The policy then returns to the nearest in a few seconds.
+**Cost.** After an outage of the user's own, the desktop's site may win. The policy then returns to the nearest in a few seconds. A site that still sends but hears nothing is left only after 15 s, or by the policy.
 
 **Test.** `TestConnectAndItsNearestSite`.

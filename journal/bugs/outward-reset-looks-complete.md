@@ -10,4 +10,4 @@
 
 **Cost.** One system call at the end of a connection.
 
-**Test.** `TestAServersResetIsNeverTheEndOfItsAnswer` and `TestAResetThatAWriteHasMetIsNotTheEndOfTheData`.
+**Test.** `TestAResetThatAWriteHasMetIsNotTheEndOfTheData`. `TestAServersResetIsNeverTheEndOfItsAnswer` covers the whole path, but meets the race only now and then.

@@ -59,19 +59,15 @@ func (c armedTCP) complete() {
 }
 
 // An armedUnix only peeks at the client's latest byte, since Linux resets a unix socket only if that is closed with input unread.
-// So it can do nothing for a client that has sent nothing, or whose latest write was too long to hold.
+// So it can do nothing for a client that has sent nothing, or whose last write fills a small send buffer.
 type armedUnix struct {
 	*net.UnixConn
 
 	mu    sync.Mutex // guards the rest
 	held  int        // bytes that Read has returned, and that are still in the socket
+	burst int        // bytes since there was last nothing to read
 	whole bool
-	long  bool // the latest read was, or may have been the end of, a write over longestHeld
-	cut   bool // it filled its buffer
 }
-
-// longestHeld bounds a write of which a byte is held. All of it counts against the client's buffer meanwhile, and more could stall a small one.
-const longestHeld = 640
 
 // control does nothing once the socket is closed.
 func (c *armedUnix) control(f func(fd int)) {
@@ -90,8 +86,11 @@ func (c *armedUnix) Read(p []byte) (n int, err error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if n, _, failure = unix.Recvfrom(int(fd), p, unix.MSG_PEEK); n > 0 {
-			c.held, c.long, c.cut = c.held+n, n > longestHeld || c.cut, n == len(p)
-			c.drop(int(fd))
+			c.held, c.burst = c.held+n, c.burst+n
+			c.drop(int(fd), c.whole)
+		} else if errors.Is(failure, unix.EAGAIN) {
+			c.drop(int(fd), c.whole || c.holdsUp(int(fd)))
+			c.burst = 0
 		}
 		return !errors.Is(failure, unix.EAGAIN)
 	})
@@ -103,10 +102,20 @@ func (c *armedUnix) Read(p []byte) (n int, err error) {
 	return n, nil
 }
 
-// drop takes from the socket what need not be held.
-func (c *armedUnix) drop(fd int) {
+// holdsUp reports whether the byte that is held may keep the client from writing. All the write that it came in counts against the client's buffer.
+func (c *armedUnix) holdsUp(fd int) bool {
+	const harmless = 128 // with the smallest buffer
+	if c.burst <= harmless {
+		return false
+	}
+	full, err := hangup.PeerIsFull(fd)
+	return full || err != nil
+}
+
+// drop takes from the socket what Read has returned: all, or all but the last byte.
+func (c *armedUnix) drop(fd int, all bool) {
 	surplus := c.held
-	if !c.whole && !c.long {
+	if !all {
 		surplus--
 	}
 	if surplus > 0 {
@@ -120,7 +129,7 @@ func (c *armedUnix) complete() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.whole = true
-		c.drop(fd)
+		c.drop(fd, true)
 	})
 	closeWrite(c.UnixConn)
 }

@@ -54,6 +54,7 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 		require.ErrorIs(t, endOf(t, network, false, requests...), syscall.ECONNRESET, network)
 	}
 	require.ErrorIs(t, endOf(t, "tcp", false), syscall.ECONNRESET)
+	require.ErrorIs(t, endOf(t, "unix", false, string(make([]byte, 2000))), syscall.ECONNRESET)
 }
 
 func TestAUnixClientThatHasSentNothingIsReset(t *testing.T) {
@@ -80,5 +81,25 @@ func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {
 		}
 		require.NoError(t, client.Close())
 		require.Eventually(t, local.gone, time.Minute, time.Millisecond)
+	}
+}
+
+func TestAUnixClientWithASmallBufferCanUpload(t *testing.T) {
+	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
+	require.NoError(t, err)
+	defer listener.Close()
+	for _, buffer := range []int{1, 16 << 10, 64 << 10} {
+		client, err := net.DialUnix("unix", nil, listener.Addr().(*net.UnixAddr))
+		require.NoError(t, err)
+		defer client.Close()
+		require.NoError(t, client.SetWriteBuffer(buffer))
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		defer accepted.Close()
+		require.NoError(t, accepted.SetDeadline(time.Now().Add(30*time.Second)))
+		const size = 4 << 20
+		go func() { _, _ = client.Write(make([]byte, size)) }()
+		_, err = io.ReadFull(arm(accepted), make([]byte, size))
+		require.NoError(t, err)
 	}
 }

@@ -31,6 +31,15 @@ func (p picky) Write(datagram []byte) (int, error) {
 	return p.Conn.Write(datagram)
 }
 
+func (p picky) Read(buffer []byte) (int, error) {
+	for {
+		n, err := p.Conn.Read(buffer)
+		if kind, _ := access.Peek(buffer[:n]); err != nil || !p.loses(kind) {
+			return n, err
+		}
+	}
+}
+
 // fromWest dials for a user to whom west is nearest, since only its gateways get probes.
 func (w *world) fromWest(loses func(atWest bool, kind access.Kind) bool) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, protocol, address string) (net.Conn, error) {
@@ -57,7 +66,7 @@ func TestConnectAndItsNearestSite(t *testing.T) {
 
 	// No probe of another site is answered, so the policy cannot help in these.
 	cfg := follow.Config{Desktop: "anns", Settings: user, Stay: true}
-	cfg.Dial = w.fromWest(func(atWest bool, kind access.Kind) bool { return atWest && kind != access.Probe })
+	cfg.Dial = w.fromWest(func(atWest bool, kind access.Kind) bool { return atWest && kind == access.Hello })
 	session, err := follow.Open(w.soon(), cfg)
 	require.NoError(t, err, "west answers probes, and lets nobody in")
 	works(session)

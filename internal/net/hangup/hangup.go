@@ -1,4 +1,4 @@
-// Package hangup tells how the other end of one of this machine's sockets has gone, where a plain read would not.
+// Package hangup tells whether the other end of one of this machine's sockets has gone or is stuck, where a plain read would not.
 package hangup
 
 import (

@@ -1,6 +1,7 @@
 package hangup
 
 import (
+	"errors"
 	"io"
 	"net"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func pair(t *testing.T) (near *TCP, far *net.TCPConn) {
@@ -39,5 +41,24 @@ func TestAResetThatAWriteHasMetIsNotTheEndOfTheData(t *testing.T) {
 		got, err := io.ReadAll(struct{ io.Reader }{near})
 		require.Equal(t, "answer", string(got))
 		require.ErrorIs(t, err, want)
+	}
+}
+
+func TestAPeerIsFullWhenLinuxCallsItUnwritable(t *testing.T) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
+	require.NoError(t, err)
+	defer unix.Close(fds[0])
+	defer unix.Close(fds[1])
+	for writable := true; writable; {
+		_, err := unix.Write(fds[1], make([]byte, 1000))
+		require.NoError(t, err)
+		full, err := PeerIsFull(fds[0])
+		if errors.Is(err, errNoDiag) {
+			t.Skip(err)
+		}
+		require.NoError(t, err)
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fds[1]), Events: unix.POLLOUT}}, 0)
+		writable = ready > 0
+		require.Equal(t, !writable, full)
 	}
 }
