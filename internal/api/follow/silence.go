@@ -42,7 +42,8 @@ type silence struct {
 // listen tells how far away the desktop is, or finds out why it does not answer.
 func (h *driver) listen(ctx context.Context) {
 	s, length := &h.silence, h.gateway.Silence()
-	if length < silentAfter {
+	switch {
+	case length < silentAfter:
 		if s.told != "" {
 			h.notify(Event{Kind: Answering})
 		}
@@ -50,10 +51,10 @@ func (h *driver) listen(ctx context.Context) {
 		if trip := h.gateway.RoundTrip(); trip > 0 {
 			h.notify(Event{Kind: Measured, Site: h.place.Site, RoundTrip: trip})
 		}
-	} else if !s.asking && length >= s.asked+min(s.asked/2, askEvery) {
+	case !s.asking && length >= s.asked+min(s.asked/2, askEvery):
 		s.asking, s.asked = true, length
 		h.tasks.Go(func() { h.inquire(ctx) })
-	} else if s.told == "" && s.asking && length >= s.asked+unexplainedAfter-silentAfter && clock.Now().Sub(clock.Time(h.woke.Load())) >= unexplainedAfter {
+	case s.told == "" && s.asking && length >= s.asked+unexplainedAfter-silentAfter && clock.Now().Sub(clock.Time(h.woke.Load())) >= unexplainedAfter:
 		s.told = errUnexplained.Error()
 		h.notify(Event{Kind: Silent, Err: errUnexplained})
 	}
