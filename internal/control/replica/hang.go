@@ -10,11 +10,14 @@ import (
 // hungAfter is how long a request waits for this node's disk alone before the disk counts as hung.
 const hungAfter = time.Second
 
-// Hung reports whether a request has long waited for this node's disk alone: a read, or a write that both peers have and that cannot be spilled.
+// Hung reports whether a request has long waited for this node's disk alone: a read, the repair of a block, or a write that both peers have and that cannot be spilled.
 // It must be called often for it to notice a read.
 func (r *Replica) Hung() bool {
 	w := r.writer
 	held := w != nil && !w.role.Standby && w.Waiting() >= hungAfter && w.peersSuffice(w.writes[0].position)
+	for _, p := range r.repairs {
+		held = held || p.mending && r.Waiting() >= hungAfter
+	}
 	return r.reads.hung(r.cfg.Loop.Now()) || held
 }
 

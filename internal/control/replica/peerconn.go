@@ -224,7 +224,11 @@ func (l *peerConn) copy(todo []page.Number) {
 					if l.session == session && errors.Is(err, rot) && l.excuse(*rot) {
 						todo = slices.DeleteFunc(todo, func(n page.Number) bool { return n == rot.Number })
 					}
-					again()
+					if r.Usable() {
+						again()
+					} else {
+						r.cfg.Loop.After(retryDisk, again)
+					}
 				})
 			} else {
 				r.cfg.Loop.After(retryDisk, again)

@@ -22,6 +22,7 @@ const (
 type repair struct {
 	hash    page.Hash
 	waiting []func(error)
+	mending bool // a good copy is on its way to the store, and those who meet the block meanwhile wait for that
 	newest  Fetched // of the other replicas' versions of the block; at first the image's
 }
 
@@ -76,7 +77,7 @@ func (r *Replica) Unreadable() bool {
 
 func (r *Replica) fetch(rot *store.RotError, p *repair, tries int) {
 	switch {
-	case r.repairs[rot.Number] != p:
+	case r.repairs[rot.Number] != p || p.mending:
 	case !r.Usable():
 		r.endRepair(rot.Number)(ErrFenced)
 	case r.Store().Hash(rot.Number) != rot.Hash: // overwritten meanwhile
@@ -150,7 +151,7 @@ func (r *Replica) supply(to cluster.Node, f Fetch) {
 func (r *Replica) mend(f Fetched) {
 	b := f.Block
 	p, content := r.repairs[b.Number], make([]byte, page.Size)
-	if p == nil || b.Unpack(content) != nil || b.Hash != page.Absent && page.Sum(content) != b.Hash {
+	if p == nil || p.mending || b.Unpack(content) != nil || b.Hash != page.Absent && page.Sum(content) != b.Hash {
 		return
 	}
 	switch w := r.writer; {
@@ -160,10 +161,10 @@ func (r *Replica) mend(f Fetched) {
 			r.replace(b)
 		}
 	case b.Hash == p.hash:
-		answer := r.endRepair(b.Number)
+		p.mending = true
 		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() {
 			r.noteMended(store.RotError{Number: b.Number, Hash: b.Hash})
-			answer(nil)
+			r.endRepair(b.Number)(nil)
 		}})
 	case w != nil && !w.shared && !w.role.Standby && f.Position.Compare(w.base) >= 0:
 		r.replace(b)

@@ -55,7 +55,8 @@ func (o offer) arrive(at *daemon, from cluster.Node) {
 		return
 	}
 	at.agent.Propose(ledger.Keep(o), func(err error) {
-		if rec := at.agent.State().Desktop(o.Name); err == nil {
+		// The keeper stays for as long as the node that the move names is being filled. A real receiver has the sender ask again too.
+		if rec := at.agent.State().Desktop(o.Name); err == nil && (o.On == "" || o.On == rec.Host.Node) {
 			at.send(from, keeper{o.Name, rec.Host.Node, rec.Term})
 		}
 	})
