@@ -91,6 +91,9 @@ type Config struct {
 	MarkFS   vfs.FS
 	MarkPath string
 
+	// DiskWorks is asked if the file cannot be read, which is taken for damage only if others can. It blocks.
+	DiskWorks func() bool
+
 	// Admitted is called once, when the file is fit to be trusted.
 	Admitted func()
 

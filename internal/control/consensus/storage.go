@@ -41,7 +41,7 @@ func openStorage(cfg Config) (s *storage, found bool, err error) {
 	if log != nil && len(cfg.Founders) > 0 && log.leavesOut(cfg.Nodes...) {
 		file, log, err = nil, nil, errors.Join(errForeign, file.Close())
 	}
-	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, record.ErrUnreadable) || errors.Is(err, errForeign)
+	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, record.ErrUnreadable) && cfg.DiskWorks() || errors.Is(err, errForeign)
 	if unusable {
 		cfg.Log.Error("the ledger's file is damaged, and will be copied from the other nodes", "error", err, "kept", cfg.Path+unusableSuffix)
 		err = keepUnusable(cfg.FS, cfg.Path)

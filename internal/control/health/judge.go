@@ -18,6 +18,7 @@ type Vitals struct {
 	Gaps      int           // the runs of them that were lost, likewise
 	RoundTrip time.Duration // likewise
 	Space     ledger.Space
+	Failing   bool `cbor:",omitempty"` // its disk returns errors
 }
 
 // onWire returns the round trip without the time that a ping and its answer may have waited for this node's cores.

@@ -30,6 +30,8 @@ const (
 	// A disk that has been slow is probed with several syncs in a row, since one that allows few operations a second is quick when idle.
 	burst = 4
 
+	hungSync = time.Second
+
 	lateTicks = 20 // of which the lateness is kept
 )
 
@@ -60,6 +62,9 @@ type Config struct {
 	Waiting func() time.Duration
 
 	Space func() ledger.Space
+
+	// Failing reports whether the disk returns errors.
+	Failing func() bool
 
 	// Report is called at each tick with what ails the node, which is zero if nothing does.
 	Report func(ledger.Ailment)
@@ -108,6 +113,19 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 // Doubt says that an attempt failed in which the node was a replica. If it is any worse than its partners, it is the likely cause.
 func (m *Monitor) Doubt() { m.judge.doubted = m.cfg.Loop.Now().Add(doubtFor) }
 
+// DisksAreOut reports whether half of the partners say that their disks hang or fail. It needs no ledger, which is on those disks.
+func (m *Monitor) DisksAreOut() bool {
+	var heard, out int
+	for _, p := range m.paths {
+		if p.current(m.cfg.Loop.Now()) {
+			if heard++; p.vitals.Failing || p.vitals.Sync >= hungSync {
+				out++
+			}
+		}
+	}
+	return out > 0 && 2*out >= heard
+}
+
 func (m *Monitor) tick() {
 	now := m.cfg.Loop.Now()
 	m.late = append(m.late[1:], now.Sub(m.due))
@@ -143,7 +161,7 @@ func (m *Monitor) tick() {
 
 // measure takes the best of the paths for the port's reading. A bad port spoils all of its own node's, and only one of any other's.
 func (m *Monitor) measure(now clock.Time) {
-	m.vitals = Vitals{Sync: m.lastSync, Late: quantile(m.late, 0.7), Lately: quantile(m.late[lateTicks-ownTicks:], 0.7), Space: m.cfg.Space()}
+	m.vitals = Vitals{Sync: m.lastSync, Late: quantile(m.late, 0.7), Lately: quantile(m.late[lateTicks-ownTicks:], 0.7), Space: m.cfg.Space(), Failing: m.cfg.Failing()}
 	if m.probing {
 		m.vitals.Sync = max(m.lastSync, now.Sub(m.probed))
 	}

@@ -18,6 +18,9 @@ const (
 	nudgeAtMost = 400 * time.Millisecond
 	giveUpAfter = 2 * time.Second
 	copyBatch   = 256 // blocks
+
+	// unreadableRepairs fail in a row before a standby is given up for errors of its disk, which may pass.
+	unreadableRepairs = 12
 )
 
 // MaxBacklog is the most bytes that a peer may leave unacknowledged. One that falls further behind starts again.
@@ -34,11 +37,12 @@ const (
 
 // A peerConn is a writer's end of its sessions with one peer.
 type peerConn struct {
-	w      *Writer
-	peer   Peer
-	alarm  *loop.Alarm
-	synced store.Position // at the peer, in this term
-	relist clock.Time     // not before
+	w        *Writer
+	peer     Peer
+	alarm    *loop.Alarm
+	synced   store.Position // at the peer, in this term
+	unmended int            // repairs in a row that have failed
+	relist   clock.Time     // not before
 
 	// unanswered is when the first message was sent since the peer last answered any, in whichever session, or zero.
 	unanswered clock.Time
@@ -216,8 +220,12 @@ func (l *peerConn) copy(todo []page.Number) {
 			}
 			release()
 			if rot, ok := errors.AsType[*store.RotError](err); ok && l.session == session {
+				unreadable := errors.Is(err, store.ErrUnreadable)
 				r.Repair(rot, func(err error) {
-					if errors.Is(err, rot) && l.w.role.Standby && r.writer == l.w {
+					if l.unmended++; err == nil {
+						l.unmended = 0
+					}
+					if errors.Is(err, rot) && l.w.role.Standby && r.writer == l.w && (!unreadable || l.unmended >= unreadableRepairs) {
 						r.damaged = true // a standby can be sent again
 						r.cfg.Changed()
 					}

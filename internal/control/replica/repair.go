@@ -22,7 +22,7 @@ const (
 type repair struct {
 	hash    page.Hash
 	waiting []func(error)
-	mending bool // a good copy is on its way to the store, and those who meet the block meanwhile wait for that
+	mending bool    // a good copy is on its way to the store, and those who meet the block meanwhile wait for that
 	newest  Fetched // of the other replicas' versions of the block; at first the image's
 }
 

@@ -31,7 +31,7 @@ const (
 	awaitMore   = 5 * time.Millisecond // before a sync that was put off for the rest of a write
 	retryDisk   = 250 * time.Millisecond
 
-	// unreadableTries is how often in a row a store may be unreadable as it is opened. By then any other node that shares the fault has said so.
+	// unreadableTries is how often in a row a store may be unreadable as it is opened, while it is dispensable.
 	unreadableTries = 12
 )
 
@@ -80,7 +80,7 @@ type Config struct {
 	// Unlist has the ledger stop trusting the replica.
 	Unlist func(done func(error))
 
-	// Dispensable reports whether the other replicas are well, so that this one may be given up for a fault that might yet pass.
+	// Dispensable reports whether the replica may be given up for a fault that might yet pass.
 	Dispensable func() bool
 
 	// Excuses reports whether a peer may come into step without a block that has rotted here.
@@ -281,11 +281,11 @@ func (r *Replica) committed(job *commit) {
 	if job.err != nil && r.err == nil {
 		r.cfg.Log.Error("cannot write a replica", "error", job.err)
 	}
-	if r.unread++; !errors.Is(job.err, store.ErrUnreadable) {
+	if r.unread++; !errors.Is(job.err, store.ErrUnreadable) || !r.cfg.Dispensable() {
 		r.unread = 0
 	}
 	r.damaged = r.damaged || errors.Is(job.err, store.ErrLarger)
-	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged) || r.unread > unreadableTries && r.cfg.Dispensable()
+	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged) || r.unread > unreadableTries
 	if job.err != nil {
 		r.cfg.Loop.After(retryDisk, func() { r.busy = false; r.work() })
 		r.cfg.Changed()

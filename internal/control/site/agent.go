@@ -187,7 +187,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
-		MarkFS: cfg.SpillFS, MarkPath: a.markPath(ledgerMark),
+		MarkFS: cfg.SpillFS, MarkPath: a.markPath(ledgerMark), DiskWorks: func() bool { return diskWorks(cfg) },
 		Served: cfg.Served || len(folders) > 0, Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err

@@ -178,7 +178,7 @@ func (d *desktop) openReplica() {
 		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)), MarkPath: d.markPath(d.Dir(d.name, d.replicaID)),
 		Unlist: func(done func(error)) { d.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
 		Hosted:  d.record.HostedBy(d.cfg.Self) && d.record.Attempt == nil,
-		Excuses: func() bool { return d.ledger.Guarded() && !d.dispensable() },
+		Excuses: func() bool { return d.ledger.Guarded() && !d.othersLive() },
 		Room:    &d.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
 		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },
 		MaySpill: func() bool { return d.ledger.Version >= spillsSince },

@@ -34,8 +34,7 @@ type holdup struct {
 // ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
 func (d *desktop) ownDiskFails() bool {
 	r := d.replica
-	shared := d.ledger.Nodes[d.cfg.Self.Node].Ailment.Shared
-	return d.cramped() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung() && !shared)
+	return d.cramped() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung())
 }
 
 // waitsFor names what the desktop's requests wait for, if they do.

@@ -33,7 +33,13 @@ func (d *desktop) fitToHost() bool {
 	return d.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.joined}, peers)
 }
 
-// dispensable reports whether the other replicas are listed, on nodes that can use their disks.
+// dispensable reports whether the site has given up on this node's disk, and the desktop does well without it. That the
+// ledger could record the first shows that the fault is not one that all nodes share, and that it has lasted for failover_after.
 func (d *desktop) dispensable() bool {
+	return d.ledger.Nodes[d.cfg.Self.Node].Health == ledger.Sick && !d.record.HostedBy(d.cfg.Self) && !d.record.Recovering() && d.othersLive()
+}
+
+// othersLive reports whether the other replicas are listed, on nodes that are up.
+func (d *desktop) othersLive() bool {
 	return len(d.record.Replicas) > 1 && !slices.ContainsFunc(d.record.Replicas, func(m cluster.Member) bool { return m.Node != d.cfg.Self.Node && !d.ledger.Live(m) })
 }

@@ -14,14 +14,14 @@ const spareParts = 4
 
 // stall is the part of a desktop that ends a wait for its disk, when its node is up and keeps its lease (X6).
 type stall struct {
-	failingSince clock.Time // of this node's copy; zero while it works
+	failingSince clock.Time // of this node's copy; zero while it works, or other nodes' disks are no better
 	shunnedSince clock.Time // every listed peer; zero while one answers
 }
 
 // timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
 func (d *desktop) timeStall() {
 	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
-	d.failingSince = d.since(d.failingSince, d.ownDiskFails())
+	d.failingSince = d.since(d.failingSince, d.cramped() || d.ownDiskFails() && !d.vitals.monitor.DisksAreOut())
 	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
 }
 

@@ -3,6 +3,8 @@ package site
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -19,10 +21,11 @@ import (
 // vitals connects the node's health monitor to its ledger.
 type vitals struct {
 	*Agent
-	monitor   *health.Monitor
-	proposing bool
-	leasedAt  atomic.Int64 // for the probe
-	unchecked []string     // desktops, in this round
+	monitor     *health.Monitor
+	proposing   bool
+	probeFailed atomic.Bool
+	leasedAt    atomic.Int64 // for the probe
+	unchecked   []string     // desktops, in this round
 }
 
 func startVitals(a *Agent) *vitals {
@@ -32,7 +35,7 @@ func startVitals(a *Agent) *vitals {
 	}
 	v.monitor = health.Start(health.Config{
 		Loop: cmp.Or(a.cfg.LeaseLoop, a.cfg.Loop), Send: a.Send, Partners: v.partners, Sync: v.sync, Waiting: v.waiting, Report: v.report,
-		Space: func() ledger.Space { return a.space },
+		Space: func() ledger.Space { return a.space }, Failing: func() bool { return v.probeFailed.Load() || a.DiskError() != nil },
 	})
 	a.cfg.Loop.After(checkEvery, v.check)
 	return v
@@ -80,6 +83,12 @@ func lastStopped(cfg Config) time.Time {
 	return time.Unix(0, int64(binary.LittleEndian.Uint64(content))).Add(health.ProbedWithin).UTC()
 }
 
+// diskWorks reports whether the probe's file can be read, written and synced. It blocks.
+func diskWorks(cfg Config) bool {
+	content, err := vfs.ReadFile(cfg.FS, probePath(cfg.Dir))
+	return (err == nil || errors.Is(err, fs.ErrNotExist)) && vfs.WriteFile(cfg.FS, probePath(cfg.Dir), content) == nil
+}
+
 // sync blocks. A disk that fails is reported by those who need it.
 func (v *vitals) sync() {
 	name := probePath(v.cfg.Dir)
@@ -93,9 +102,10 @@ func (v *vitals) sync() {
 	defer f.Close()
 	content := make([]byte, page.Size)
 	binary.LittleEndian.PutUint64(content, uint64(v.leasedAt.Load()))
-	if _, err := f.WriteAt(content, 0); err == nil {
-		_ = f.Sync()
+	if _, err = f.WriteAt(content, 0); err == nil {
+		_, err = f.ReadAt(content, 0)
 	}
+	v.probeFailed.Store(err != nil || f.Sync() != nil)
 }
 
 func (v *vitals) waiting() (longest time.Duration) {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
@@ -42,6 +43,8 @@ const (
 
 	// alone is the most bytes that a disk may be writing without waiting for other disks' bursts.
 	alone = 256 << 10
+
+	retryImage = time.Second
 )
 
 // A Disk is an nbd.Device. Once its epoch is over, requests fail with nbd.ErrDisconnect.
@@ -294,7 +297,7 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 			to++
 		}
 		if to > from {
-			if err := d.readImage(ctx, r.Reading, first+page.Number(from), buf[from*page.Size:to*page.Size]); err != nil {
+			if err := d.awaitImage(ctx, r, first+page.Number(from), buf[from*page.Size:to*page.Size]); err != nil {
 				return err
 			}
 			from = to
@@ -303,10 +306,28 @@ func (d *Disk) read(ctx context.Context, first page.Number, buf []byte) error {
 	return nil
 }
 
-func (d *Disk) readImage(ctx context.Context, reading func() (ended func()), first page.Number, buf []byte) error {
-	ended := reading()
+// awaitImage is readImage for a desktop. If another node has the blocks and this one cannot keep them, it waits as for a disk that hangs.
+func (d *Disk) awaitImage(ctx context.Context, r *replica.Replica, first page.Number, buf []byte) error {
+	ended := r.Reading()
 	err := d.image.Read(first, buf)
-	ended()
+	if ended(); err == nil {
+		return nil
+	}
+	err = d.readImage(ctx, first, buf) // whose fetch may take long on a sound disk
+	defer r.Reading()()
+	for {
+		if _, missing := errors.AsType[*image.MissingError](err); err == nil || missing || clock.Sleep(ctx, retryImage) != nil {
+			return err
+		}
+		if _, err := d.replica(ctx); err != nil {
+			return err
+		}
+		err = d.readImage(ctx, first, buf)
+	}
+}
+
+func (d *Disk) readImage(ctx context.Context, first page.Number, buf []byte) error {
+	err := d.image.Read(first, buf)
 	if _, corrupt := errors.AsType[*image.CorruptError](err); !corrupt {
 		return err
 	}

@@ -84,7 +84,7 @@ func (d *Disk) exportBlock(ctx context.Context, out *extents, b store.Block) err
 	case err != nil:
 		return err
 	case b.Hash == page.Absent:
-		return d.readImage(ctx, func() func() { return func() {} }, b.Number, dst) // no desktop waits for it
+		return d.readImage(ctx, b.Number, dst)
 	}
 	return b.Unpack(dst)
 }

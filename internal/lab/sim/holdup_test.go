@@ -77,6 +77,30 @@ func TestDisksThatAllHangRebootNobody(t *testing.T) {
 	})
 }
 
+func TestTheHostWhoseDiskReturnsLastFromASharedFaultKeepsItsDesktop(t *testing.T) {
+	for name, begin := range map[string]func(*node) *fault{
+		"a hang": func(n *node) *fault { return n.slowDisk(never) },
+		"errors": func(n *node) *fault { return n.failSyncs(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, smallSpills, *plays, func(s stage) {
+				s.stormy = true
+				begin(s.node("a/1"))
+				others := []*fault{begin(s.node("a/2")), begin(s.node("a/3"))}
+				ended := s.node("a/1").daemon.agent.Replica(s.d.name).Reading()
+				s.run(2 * s.failoverAfter)
+				for _, f := range others {
+					f.heal()
+				}
+				s.run(soon)
+				ended()
+				s.rest()
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
 func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	slowDrain := func(s stage, left func() int64) (end func()) {
 		s.remaining = func(string) (int64, bool) { return left(), true }

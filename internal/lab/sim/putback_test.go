@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -140,7 +141,7 @@ func TestUnreadableSectors(t *testing.T) {
 			peer := s.node("a/2")
 			peer.badSectors(s.d)
 			peer.crashDaemon().heal()
-			s.until("the copy is unlisted", 2*soon, func() bool { return s.d.record.Unlistings > 0 })
+			s.until("the copy is unlisted", s.failoverAfter+2*soon, func() bool { return s.d.record.Unlistings > 0 })
 		})
 	})
 	t.Run("on every node for a while cost no copy", func(t *testing.T) {
@@ -152,6 +153,47 @@ func TestUnreadableSectors(t *testing.T) {
 			}
 			s.run(4 * soon)
 			require.Zero(s, s.d.record.Unlistings)
+		})
+	})
+	for name, c := range map[string]struct {
+		nodes  []cluster.Node
+		length time.Duration
+	}{"at the host": {[]cluster.Node{"a/1"}, 10 * time.Second}, "everywhere": {[]cluster.Node{"a/1", "a/2", "a/3"}, 20 * time.Second}} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint("with failed syncs that pass ", name, " cost nothing, restart ", restart), func(t *testing.T) {
+				playOn(t, config{sites: []int{3, 3}, failoverAfter: 30 * time.Second}, *plays, func(s stage) {
+					s.stormy = true
+					for _, name := range c.nodes {
+						n := s.node(name)
+						n.failDisk("reads and syncs fail", func(op memfs.Op, _ string) error {
+							if op == memfs.OpRead || op == memfs.OpSync {
+								return syscall.EIO
+							}
+							return nil
+						})
+						if restart {
+							n.crashDaemon().heal()
+						}
+					}
+					s.run(c.length)
+					s.rest()
+					require.Zero(s, s.d.record.Unlistings)
+					s.neverRebooted()
+				})
+			})
+		}
+	}
+	t.Run("in the ledger have it copied from the others", func(t *testing.T) {
+		play(t, func(s stage) {
+			n := s.node("a/2")
+			n.failDisk("the ledger cannot be read", func(op memfs.Op, name string) error {
+				if op == memfs.OpRead && name == ledgerFile {
+					return syscall.EIO
+				}
+				return nil
+			})
+			n.crashDaemon().heal()
+			s.until("the node is back", soon, n.serving)
 		})
 	})
 	t.Run("all over the host's disk end in a failover", func(t *testing.T) {
