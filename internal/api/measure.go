@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/rush"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -32,6 +34,9 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 	}
 	sites := s.sites()
 	answer := &apiv1.MeasureRushResponse{Time: timestamppb.Now(), TimeScale: float64(s.Scale), DueWithin: durationpb.New(s.DueWithin), LostSites: texts(without(s.lostSites(), []string{string(ledger.Nowhere)}))}
+	var history sync.WaitGroup
+	var failed error
+	history.Go(func() { answer.SlowRoutes, failed = s.slowRoutes(ctx) })
 	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.MeasureRushResponse, error) {
 		if site == s.self.Site() {
 			return s.measureSite(ctx)
@@ -44,7 +49,13 @@ func (s *server) MeasureRush(ctx context.Context, q *apiv1.MeasureRushRequest) (
 		answer.Sites, answer.Desktops = append(answer.Sites, r.value.GetSites()...), append(answer.Desktops, r.value.GetDesktops()...)
 	}
 	answer.Desktops = latestOfEach(answer.GetDesktops())
-	return answer, nil
+	history.Wait()
+	return answer, failed
+}
+
+func (s *server) slowRoutes(ctx context.Context) ([]*apiv1.SlowRoute, error) {
+	all, traffic, err := s.movesEverywhere(ctx, &apiv1.ListMovesRequest{Since: timestamppb.New(time.Now().Add(-s.Scale.Clock(policy.Day))), WithTraffic: true})
+	return rush.SlowRoutes(all.GetMoves(), traffic), err
 }
 
 // measureSite has each host's word for its desktops, and the ledger's for those whose host is silent.

@@ -73,6 +73,13 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 		rows[1][1] = fmt.Sprintf("%s: %d of %d should arrive within %s", percent(total.OnTimePercent), total.GetOnTime(), total.GetOnTime()+total.GetLate(), show.Duration(r.GetDueWithin()))
 		rows = append(rows, []string{"wait", spreadText(total.GetWait())})
 	}
+	var ends uint32
+	for _, s := range f.GetSites() {
+		ends += s.GetLateWithRoom()
+	}
+	if ends > 0 {
+		rows = append(rows, []string{"slow nodes", fmt.Sprintf("%d of the late moves, since such moves were late in the last day while their links had room", ends/2)})
+	}
 	if n := f.GetUnmeasured(); n > 0 {
 		rows = append(rows, []string{"guessed", fmt.Sprintf("the churn of %d of the desktops, which has not been measured yet", n)})
 	}
@@ -118,6 +125,8 @@ func needText(s *apiv1.SiteForecast) string {
 	switch {
 	case s.GetOnTimePercent() >= forecast.Goal:
 		return "enough"
+	case s.GetNeededMbit() == s.GetMbit() && 2*s.GetLateWithRoom() >= s.GetLate():
+		return "enough; nodes are slow"
 	case s.GetNeededMbit() == s.GetMbit():
 		return "enough; other links are short"
 	case s.GetNeededMbit() == 0:

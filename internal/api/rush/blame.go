@@ -36,12 +36,18 @@ func outranLink(m *apiv1.Move) bool {
 	return turnedDown(m) && strings.Contains(m.GetReason(), "not converge")
 }
 
+// mostlyHeld is also true of a move whose time is not known.
+func mostlyHeld(m *apiv1.Move) bool {
+	spent := m.GetTimeSpent()
+	return spent.GetQueued().AsDuration()+spent.GetSending().AsDuration() <= spent.GetHeld().AsDuration()
+}
+
 // limiting returns the link that limited a move, unless the move was mostly held, or its links had room.
 // Where it queued only breaks a tie, since a scheduler also holds back a flow that the other end has no room for.
 func limiting(m *apiv1.Move, traffic map[string][]*apiv1.Traffic) (_ end, ok bool) {
 	spent := m.GetTimeSpent()
 	queued, sending := spent.GetQueued().AsDuration(), spent.GetSending().AsDuration()
-	if queued+sending <= spent.GetHeld().AsDuration() {
+	if mostlyHeld(m) {
 		return end{}, false
 	}
 	in, out := end{m.GetTo(), In}, end{m.GetFrom(), Out}

@@ -159,3 +159,26 @@ func TestAReportGivesTheCapacityThatALinkHadAndNeeded(t *testing.T) {
 	moves[0].Ended = nil
 	require.Zero(t, links()[0].GetNeededCapacity(), "a move has more to send")
 }
+
+func TestARouteIsSlowIfManyMovesWereLateWithRoomOnItsLinks(t *testing.T) {
+	routes := func(late int, full, held time.Duration) (found []string) {
+		moves := []*apiv1.Move{arrival("prompt", time.Minute, "")}
+		for range late {
+			m := arrival("d", 20*time.Minute, "town")
+			m.TimeSpent.Held = durationpb.New(held)
+			moves = append(moves, m)
+		}
+		var periods []*apiv1.Traffic
+		for n := range 20 {
+			periods = append(periods, minute(n, 100, full))
+		}
+		for _, r := range SlowRoutes(moves, map[string][]*apiv1.Traffic{"hills": periods, "town": periods}) {
+			found = append(found, fmt.Sprint(r.GetSite(), " ", r.GetOtherSite(), " ", r.GetLate(), " of ", r.GetMoves(), " ", r.GetWait().AsDuration()))
+		}
+		return found
+	}
+	require.Equal(t, []string{"hills town 10 of 11 20m0s"}, routes(fewestSlow, 0, 0))
+	require.Empty(t, routes(fewestSlow-1, 0, 0))
+	require.Empty(t, routes(fewestSlow, time.Minute, 0), "a link was full")
+	require.Empty(t, routes(fewestSlow, 0, time.Hour), "they were held")
+}

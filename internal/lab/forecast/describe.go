@@ -17,8 +17,8 @@ import (
 )
 
 // describe gives a result the form of the report that is expected of the same time.
-func (p plan) describe(result day.Result) *apiv1.ForecastRushResponse {
-	c, answer := p.cluster, new(apiv1.ForecastRushResponse)
+func (p plan) describe(result day.Result, slow ...*apiv1.SlowRoute) *apiv1.ForecastRushResponse {
+	c, answer, drag := p.cluster, new(apiv1.ForecastRushResponse), newDrag(slow)
 	var moves []*apiv1.Move
 	in, out := map[cluster.Site]*demand{}, map[cluster.Site]*demand{}
 	for site := range c.Sites {
@@ -33,6 +33,7 @@ func (p plan) describe(result day.Result) *apiv1.ForecastRushResponse {
 			began := c.Now
 			for n, leg := range g.typical().Legs {
 				m := p.describeMove(member, n, leg.Asked, result.Outcomes[i][n], len(g))
+				drag.delay(m)
 				if moves = append(moves, m); m.GetPunctuality() == apiv1.Punctuality_PUNCTUALITY_LATE && !member.added {
 					answer.Late = append(answer.Late, m)
 				}
@@ -50,7 +51,7 @@ func (p plan) describe(result day.Result) *apiv1.ForecastRushResponse {
 		to, from, uplink := report.GetLinks()[2*i].GetMoves(), report.GetLinks()[2*i+1].GetMoves(), c.Sites[site].Uplink
 		s := &apiv1.SiteForecast{
 			Site: string(site), Mbit: float64(uplink.Rate) / policy.Mbit, Late: to.GetLate() + from.GetLate(), Moves: to.GetOnTime() + from.GetOnTime() + to.GetLate() + from.GetLate(),
-			In: in[site].describe(uplink), Out: out[site].describe(uplink),
+			In: in[site].describe(uplink), Out: out[site].describe(uplink), LateWithRoom: drag.bySite[string(site)],
 		}
 		if s.GetMoves() > 0 {
 			s.OnTimePercent = new(100 * float64(s.GetMoves()-s.GetLate()) / float64(s.GetMoves()))

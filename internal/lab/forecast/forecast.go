@@ -53,7 +53,7 @@ func Run(ctx context.Context, measured *apiv1.MeasureRushResponse, q *apiv1.Fore
 	if err != nil {
 		return nil, err
 	}
-	answer := p.describe(result)
+	answer := p.describe(result, measured.GetSlowRoutes()...)
 	answer.Staying, answer.Expected.UnreachableSites = uint32(staying), measured.GetUnreachableSites()
 	answer.Stranded, answer.Expected.LostSites = stranded(measured, c)
 	return answer, p.findRates(ctx, answer.GetSites())

@@ -2,7 +2,7 @@
 // Whether the next day's moves will be on time, as things are or as they might be.
 
 import { h } from './dom.js'
-import { bytes, clock, count, num, percent, plural, seconds, span } from './format.js'
+import { bytes, clock, count, num, percent, plural, seconds, span, sum } from './format.js'
 import { route } from './move.js'
 import { button, card, empty, figures, meter, muted, notice, row, staleness, table } from './parts.js'
 import { charts, goal, shareBadge } from './shares.js'
@@ -34,7 +34,7 @@ function demand(d) {
 /** @param {SiteForecast} s */
 function need(s) {
   if (num(s.onTimePercent) >= goal) return muted('enough')
-  if (s.neededMbit === s.mbit) return muted('enough; other links are short')
+  if (s.neededMbit === s.mbit) return muted(2 * num(s.lateWithRoom) >= num(s.late) ? 'enough; nodes are slow' : 'enough; other links are short')
   if (!s.neededMbit) return 'no rate is enough'
   return button(`needs ${s.neededMbit} Mbit/s`, () => narrow({ faster: s.site, mbit: String(s.neededMbit) }), { 'aria-label': `Suppose ${s.neededMbit} Mbit/s at ${s.site}` })
 }
@@ -63,12 +63,13 @@ export function forecast(params) {
   const answer = poll('ForecastRush', { linkMbit, commuters }, refreshEvery), f = answer.value
   if (!f) return [whatIf(params), staleness(answer) ?? empty('Playing the next day…')]
   const r = f.expected, { total } = r, sites = (f.sites ?? []).filter(s => s.moves), chosen = sites.find(s => s.site === params.link) ?? sites[0]
-  const short = sites.filter(s => num(s.neededMbit) > s.mbit)
+  const short = sites.filter(s => num(s.neededMbit) > s.mbit), slow = sum(sites, s => s.lateWithRoom) / 2
   return [
     whatIf(params),
     staleness(answer),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Trips from and to there are left out.`),
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Trips from and to there are left out.`),
+    slow > 0 && notice('warn', `Slow nodes: ${count(slow)} of the late moves, since such moves were late in the last day while their links had room.`),
     Boolean(f.unmeasured) && notice('warn', `The churn of ${plural(num(f.unmeasured), 'desktop')} has not been measured yet, and is guessed.`),
     h('section.card.totals', {}, figures([
       ['Expected on time', h('span', { id: 'expected' }, total.onTimePercent === undefined ? '–' : percent(total.onTimePercent)), `of ${plural(num(total.onTime) + num(total.late), 'move')} by ${clock(r.until, false)}`],

@@ -51,7 +51,7 @@ interface RushReport {
 
 interface LinkDemand { dueBytes?: Uint64, roomBytes?: Uint64, by: Timestamp }
 
-interface SiteForecast { site: string, moves?: number, onTimePercent?: number, in?: LinkDemand, out?: LinkDemand, mbit: number, neededMbit?: number }
+interface SiteForecast { site: string, moves?: number, late?: number, lateWithRoom?: number, onTimePercent?: number, in?: LinkDemand, out?: LinkDemand, mbit: number, neededMbit?: number }
 
 interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 
