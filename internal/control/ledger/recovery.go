@@ -177,10 +177,13 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	}
 	t.Revoked.enforce(&d.Access)
 	d.Presence, d.Site, d.Floor, d.Stopped, d.Overlap = Resident, t.Site, r.Floor, was.Stopped, 0
-	if d.renew(t.Index); t.Guarded() {
+	d.renew(t.Index)
+	revision := uint64(d.Epoch) // above any that the lost site gave
+	if t.Guarded() {
 		d.Revival = Revival{d.Epoch, was.Root, was.Epoch, was.At}
+		revision *= epochLead // by which it may have been discontinued there, any number of times
 	}
-	d.Marks = map[aspect]mark{aspectDeletion: {Revision: uint64(d.Epoch), Action: "desktop.recover"}} // above any that the lost site gave
+	d.Marks = map[aspect]mark{aspectDeletion: {Revision: revision, Action: "desktop.recover"}}
 	d.Outage = Stall{Ended: was.At, Rebooted: true, Cause: "its site was lost, and its disk went back to " + was.At.UTC().Format(time.RFC3339)}
 	if t.seat(d, d.Host.Node, d.Replicas) != nil {
 		d.Stopped = true

@@ -107,3 +107,14 @@ func TestAnOrphanWhoseNameIsTakenIsKept(t *testing.T) {
 		require.Equal(t, Namesake, f.Doubts(node, "bob", "bob0"))
 	}
 }
+
+func TestARecoveryEndsTheOpenDiskOfADesktopThatHasGoneBackBefore(t *testing.T) {
+	owner := newFixture(t, 3).upgraded()
+	owner.create("bob")
+	for range 5 {
+		owner.Rewind(Restart{Silent: []cluster.Node{"a/2", "a/3"}, LockOut: true}, time.Time{})
+	}
+	f := withOrphan(t)
+	f.claimBob(lostBob)
+	require.True(t, f.grantBob().Discontinued(&Seen{Revision: owner.Desktop("bob").Revision()}))
+}
