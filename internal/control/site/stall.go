@@ -21,7 +21,9 @@ type stall struct {
 // timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
 func (d *desktop) timeStall() {
 	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
-	d.failingSince = d.since(d.failingSince, d.cramped() || d.ownDiskFails() && !d.vitals.monitor.DisksAreOut())
+	full := func(m cluster.Member) bool { return m.Node != d.cfg.Self.Node && d.ledger.Nodes[m.Node].Space.Short() } // and may yet be up
+	alone := d.cramped() || d.ownDiskFails() && !d.vitals.monitor.DisksAreOut()
+	d.failingSince = d.since(d.failingSince, alone && !slices.ContainsFunc(d.record.Replicas, full))
 	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
 }
 

@@ -127,6 +127,31 @@ func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	})
 }
 
+func TestAHostWhosePeersAreAsFullKeepsItsDesktop(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		report := func(free int64) {
+			for _, n := range s.site("a") {
+				n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: free})
+			}
+		}
+		report(0)
+		host := s.node("a/1")
+		segment, _ := host.segment(s.d)
+		host.failDisk("the disk is full, but for the ledger's reserve", func(op memfs.Op, name string) error {
+			if op == memfs.OpWrite && name == segment {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.run(3 * s.failoverAfter)
+		s.heal()
+		report(1 << 39)
+		s.rest()
+		s.neverRebooted()
+	})
+}
+
 func TestAHostThatIsTooFullForOthersWritesStaysUpToBeDrained(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy, s.d.idle = true, true
