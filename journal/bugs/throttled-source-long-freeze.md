@@ -6,7 +6,7 @@
 
 **Cause.** Only the daemons can end a pause, and the source began one however lately it had stood still. The destination worked the freeze out from a time in RELEASE, and so missed any stop between the reading of that clock and the sending.
 
-**Fix.** A daemon that has stood still for over 250 ms is neither host of a new attempt (M9). It waits a second after one stop, and twice the time between stops if they recur, up to 10 s. The move says so.
+**Fix.** A daemon that has stood still for over 250 ms is neither host of a new attempt (M9). It waits a second after one stop, and twice the time between stops if they [follow closely](hiccup-holds-moves.md). The move says so.
 The source waits before it opens an attempt, and a keeper before it takes a session, so the wait adds no step to a cutover.
 RELEASE now says how long the desktop had been paused, at most, when READY first left. The destination adds its own time from then until it has resumed the desktop, so no stop at either end is missed.
 

@@ -16,9 +16,13 @@ const (
 	// longStop is the shortest stop of a daemon that can take a freeze past its limit.
 	longStop = handoff.MaxFreeze - handoff.ReadyDeadline
 
-	// After a long stop a daemon is unsteady for twice as long as it had run before it, within these bounds.
-	// A stop that comes after more than the upper one is taken for a single one.
-	unsteadyAtLeast, unsteadyAtMost = time.Second, 10 * time.Second
+	// After a long stop a daemon is unsteady for twice as long as it had run before it, and at least for unsteadyAtLeast.
+	// A stop that comes after more than singleAfter is taken for a single one.
+	unsteadyAtLeast, singleAfter = time.Second, 10 * time.Second
+
+	// Stops that are at least roomyRun apart leave time for a pause. The daemon is then unsteady only
+	// for unsteadyAtLeast after each, and for as long before and after the next is due.
+	roomyRun = 3 * time.Second
 
 	finishPoll = 5 * time.Millisecond
 )
@@ -29,6 +33,7 @@ type steadiness struct {
 	stop     time.Duration // the last long one
 	woke     clock.Time    // from it
 	steadyAt clock.Time
+	due      clock.Time // the next stop, if they recur with room between them
 	ending   bool
 }
 
@@ -37,8 +42,12 @@ func (a *Agent) Awake() {
 	s, now := &a.steadiness, a.now()
 	if stop := now.Sub(s.awake); s.awake != 0 && stop > longStop {
 		wait := unsteadyAtLeast
-		if ran := s.awake.Sub(s.woke); s.woke != 0 && ran < unsteadyAtMost {
-			wait = min(max(2*ran, wait), unsteadyAtMost)
+		switch ran := s.awake.Sub(s.woke); {
+		case s.woke == 0 || ran >= singleAfter:
+		case ran >= roomyRun:
+			s.due = now.Add(ran)
+		default:
+			wait = max(2*ran, wait)
 		}
 		s.stop, s.woke, s.steadyAt = stop, now, max(s.steadyAt, now.Add(wait))
 	}
@@ -54,7 +63,7 @@ func (a *Agent) Steady() error {
 	switch {
 	case s.ending:
 		return fmt.Errorf("the daemon of %s is stopping", a.cfg.Self.Node)
-	case a.now() < s.steadyAt:
+	case a.now() < s.steadyAt || s.due != 0 && a.now().Sub(s.due).Abs() < unsteadyAtLeast:
 		return fmt.Errorf("the daemon of %s has just stood still for %v, and a pause waits until it runs steadily", a.cfg.Self.Node, s.stop.Round(10*time.Millisecond))
 	}
 	return nil

@@ -111,9 +111,7 @@ func TestAHostThatHasJustStoodStillBeginsNoPause(t *testing.T) {
 		t.Run(string(victim), func(t *testing.T) {
 			play(t, func(s stage) {
 				n, prepared := s.node(victim), see[handoff.Prepared](s)
-				var watch func()
-				watch = func() { n.daemon.agent.Awake(); n.daemon.After(50*time.Millisecond, watch) }
-				watch()
+				watchForStops(n)
 				for i := range 8 {
 					stop := n.pauseDaemon()
 					s.run(600 * time.Millisecond)
@@ -127,4 +125,33 @@ func TestAHostThatHasJustStoodStillBeginsNoPause(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHostThatStandsStillNowAndThenMovesBetweenItsStops(t *testing.T) {
+	for _, victim := range []cluster.Node{"a/1", "b/1"} {
+		t.Run(string(victim), func(t *testing.T) {
+			play(t, func(s stage) {
+				n, prepared := s.node(victim), see[handoff.Prepared](s)
+				watchForStops(n)
+				hiccup := func(then time.Duration) {
+					stop := n.pauseDaemon()
+					s.run(300 * time.Millisecond)
+					stop.heal()
+					s.run(then)
+				}
+				hiccup(8 * time.Second)
+				hiccup(7500 * time.Millisecond)
+				s.d.move("b/1")
+				s.run(500 * time.Millisecond)
+				require.Empty(s, prepared.packets, "a stop is due")
+				hiccup(0)
+				s.runsOn("b/1", 6*time.Second)
+			})
+		})
+	}
+}
+
+func watchForStops(n *node) {
+	n.daemon.agent.Awake()
+	n.daemon.After(50*time.Millisecond, func() { watchForStops(n) })
 }
