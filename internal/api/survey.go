@@ -67,7 +67,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	if owed := slices.Sorted(maps.Keys(state.Revoked.Owed)); len(owed) > 0 {
 		alarm("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(owed))
 	}
-	if agent.SyncingNames() > stuckAfter {
+	if waited := agent.SyncingNames() > stuckAfter; waited && agent.ReviewAwaitsNode() {
+		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
+	} else if waited {
 		alarm("some new desktops' names, and after a restart of the whole site some moves, must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
 	}

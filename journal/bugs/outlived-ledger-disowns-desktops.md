@@ -8,6 +8,6 @@
 
 **Fix.** A forced ledger asks no other site until a second node has joined it, after which it cannot give way.
 
-**Cost.** A site that is recovered on one node lists its forgotten desktops only once it has a second.
+**Cost.** A site that is recovered on one node lists its forgotten desktops only once it has a second. Its alarm says so; at first it blamed the other sites, and suggested declaring them lost.
 
 **Test.** `TestAForcedLedgerThatMayGiveWayDisownsNoDesktop`.

@@ -245,6 +245,7 @@ func (m *manifest) write(fs vfs.FS, dir string) error {
 func (d *desktop) saveCheckpoint() {
 	k, fs := &d.checkpoints, d.cfg.FS
 	wanted, mark, serial := k.wanted, *k.mark, k.serial+1
+	d.restoreMark(wanted)
 	if k.wanted, k.mark = nil, nil; k.kept != nil {
 		if old := k.kept.Checkpoint; wanted.Epoch < old.Epoch {
 			return

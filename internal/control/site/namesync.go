@@ -64,8 +64,7 @@ func (m *nameSync) repeat() {
 	if m.parts == nil || m.joined == 0 {
 		return
 	}
-	// A forced ledger that may yet give way must tell other sites nothing, and a review ends in that.
-	if _, leading := m.member.Leading(); leading && (m.round == 0 || !m.alone()) {
+	if _, leading := m.member.Leading(); leading && !m.ReviewAwaitsNode() {
 		for _, site := range m.ledger.Directory.Awaited {
 			m.ask(site)
 		}
@@ -139,3 +138,7 @@ func (a *Agent) SyncingNames() time.Duration {
 	}
 	return a.now().Sub(a.nameSync.began)
 }
+
+// ReviewAwaitsNode reports whether a review is put off until the site has a second node.
+// A forced ledger that may yet give way must tell other sites nothing, and a review ends in that.
+func (a *Agent) ReviewAwaitsNode() bool { return a.nameSync.round != 0 && a.alone() }

@@ -23,6 +23,14 @@ func (d *desktop) rewound() cluster.Epoch {
 	return mark
 }
 
+// restoreMark gives a new checkpoint the mark that is known here, if it is from a later epoch.
+// A desktop loses its mark at a site in protocol version 2, and its every checkpoint would be set aside.
+func (d *desktop) restoreMark(c *ledger.Checkpoint) {
+	if mark := d.record.Rewound; c.Epoch > mark {
+		c.Rewound = max(c.Rewound, mark)
+	}
+}
+
 // shelveCheckpoint sets links to the checkpoint's files aside, and then lets it be replaced like any other.
 func (d *desktop) shelveCheckpoint() {
 	k, fs, rec, from := &d.checkpoints, d.cfg.FS, d.record, d.keptDir()

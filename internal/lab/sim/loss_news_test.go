@@ -163,3 +163,31 @@ func TestAStandbySetsItsCheckpointAsideWhenItsDesktopHasGoneBack(t *testing.T) {
 		s.command("a", ledger.Delete{Name: s.d.name})
 	})
 }
+
+// A node of the last release drops the mark from a desktop that passes through its site.
+func TestAStandbySetsOneCheckpointAsideThoughItsDesktopHasLostItsMark(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.tour("b")
+		s.run(soon)
+		s.stormy = true
+		seen := s.d.record.Sighting()
+		seen.Rewound = seen.Epoch
+		s.command("a", ledger.Learn{Sighting: seen})
+		s.run(time.Second)
+		rec := s.record("a/1")
+		keeper := s.node(rec.Host.Node)
+		agent := keeper.daemon.agent
+		for range 3 {
+			keeper.daemon.post(func() {
+				c := s.d.record.Checkpoint(agent.Replica(rec.Name).Tree().Root(), wall(s.now))
+				c.Epoch, c.Rewound = seen.Rewound+1, 0
+				agent.KeepCheckpoint(rec.Name, rec.Term, c)
+			})
+			s.run(time.Second)
+		}
+		folders, err := keeper.fs.List(dataDir + "/aside")
+		require.NoError(s, err)
+		require.Len(s, folders, 1)
+		s.d.remove()
+	})
+}
