@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -32,12 +33,15 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 	})
 }
 
-// assign gives a desktop to a user, with the live tokens of those of their desktops that can be reached.
+// assign gives a desktop to a user, with the live tokens of those of their desktops that can be reached. The ledger goes on asking for the rest.
 // One that is revoked meanwhile does no harm, since its revocation comes to every site.
 func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest) error {
 	c := ledger.SetUser{Name: q.GetName(), User: q.GetUser()}
 	if c.User != "" {
-		desktops, _ := s.listDesktops(ctx, s.sites(), c.User)
+		desktops, silent := s.listDesktops(ctx, s.sites(), c.User)
+		for _, site := range silent {
+			c.Unasked = append(c.Unasked, cluster.Site(site))
+		}
 		for _, t := range tokensOf(desktops) {
 			id, err := pki.ParseTokenID(t.GetId())
 			if err != nil {

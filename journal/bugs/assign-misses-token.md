@@ -6,6 +6,8 @@
 
 **Cause.** Tokens are listed only in their desktops' records.
 
-**Status** open. Refusing the command would keep a site that is cut off from giving anybody a desktop. A fix needs the ledger to go on asking the silent sites, which has not been tried. The fault only ever denies access.
+**Fix.** The desktop's record lists the sites that did not answer. Whichever site has the desktop goes on asking them, until each has answered or is declared lost. An answer counts only for the user and the epoch that it was asked for, and revocations apply to it. Refusing the command would have kept a site that is cut off from giving anybody a desktop.
 
-**Test.** `TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent`, which is expected to fail.
+**Cost.** Protocol version 3. One small message every 2 s for each such desktop and silent site, which a node of the last release logs as dropped. A token is still missed if the user's other desktop leaves the silent site before that has answered; repeating the command mends that.
+
+**Test.** `TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent` and `TestALateListOfTokensOpensOnlyWhatItShould`.

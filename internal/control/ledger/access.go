@@ -26,6 +26,9 @@ type Access struct {
 	Tokens []Token `cbor:",omitempty"` // oldest first
 	Pin    *Pin    `cbor:",omitempty"` // replaced, never changed
 
+	// Unasked are the sites that have yet to say which tokens User has there. The slice is replaced, never changed.
+	Unasked []cluster.Site `cbor:",omitempty"`
+
 	// What the user may still ask for, with all their tokens together.
 	MoveAllowance, HintAllowance Allowance `cbor:",omitzero"`
 }
@@ -90,6 +93,8 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 type SetUser struct {
 	Name, User string
 	Tokens     []Token // that the user already has; those for which there is no room are left out
+
+	Unasked []cluster.Site `cbor:",omitempty"` // the sites that did not answer, and may know of more
 }
 
 func (c SetUser) apply(t *txn) error {
@@ -99,12 +104,63 @@ func (c SetUser) apply(t *txn) error {
 			d.Access = Access{User: c.User, Pin: d.Pin}
 			d.endUsersMove(t.now, "the desktop was taken from its user")
 		}
-		for _, token := range c.Tokens {
-			d.list(token, t.now)
+		if t.Guarded() {
+			d.Unasked = c.Unasked
 		}
-		t.Revoked.enforce(&d.Access)
+		t.listAll(d, c.Tokens)
 		return nil
 	})
+}
+
+func (t *txn) listAll(d *Desktop, tokens []Token) {
+	for _, token := range tokens {
+		d.list(token, t.now)
+	}
+	t.Revoked.enforce(&d.Access)
+}
+
+// Inherit adds the tokens that a desktop's user has at a site which was silent when they were given the desktop.
+// The Epoch is that of the question, so that a late answer does not undo a deletion's end of all tokens.
+type Inherit struct {
+	Name, User string
+	Epoch      cluster.Epoch
+	From       cluster.Site
+	Tokens     []Token
+}
+
+func (Inherit) needs() int { return GuardedSince }
+
+func (c Inherit) apply(t *txn) error {
+	return t.editInUse(c.Name, func(d *Desktop) error {
+		if d.User != c.User || d.Epoch != c.Epoch {
+			return ErrStale
+		}
+		d.Unasked = slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return site == c.From })
+		t.listAll(d, c.Tokens)
+		return nil
+	})
+}
+
+// ToAsk returns the sites that are still to be asked for the tokens of a desktop's user.
+func (s *State) ToAsk(d *Desktop) []cluster.Site {
+	if !d.InUse() || !s.Guarded() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return s.LostSites[site] })
+}
+
+// TokensOf returns the newest live tokens of a user's desktops at this site, as many as a desktop can list.
+func (s *State) TokensOf(user string, now time.Time) []Token {
+	var all Access
+	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
+		for _, token := range s.Desktop(name).Tokens {
+			if token.Live(now) && all.Standing(token.ID) == Stranger {
+				all.Tokens = append(all.Tokens, token)
+			}
+		}
+	}
+	slices.SortStableFunc(all.Tokens, func(a, b Token) int { return a.Issued.Compare(b.Issued) })
+	return all.Tokens[max(0, len(all.Tokens)-MaxTokens):]
 }
 
 // AddToken lets a new token of User's open a desktop. It never revives one that was revoked.

@@ -89,6 +89,7 @@ func (c Trash) apply(t *txn) error {
 			return nil
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
+		d.Unasked = nil
 		if m := d.Pending(); m != nil && m.Drain == 0 {
 			d.end(t.now, Cancelled, reasonDeleted)
 		}

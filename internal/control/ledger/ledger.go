@@ -33,7 +33,7 @@ var commands = wire.NewUnion(map[byte]any{
 	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{}, 35: Mismatch{},
 	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{}, 47: Shift{},
 	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},
-	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{},
+	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
 	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
 	80:  ForgetImage{},
 	85:  SetUnable{},

@@ -358,6 +358,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.reaper.purge(from.Node, msg)
 	case Purged:
 		a.reaper.purged(from.Node, msg)
+	case AskTokens:
+		a.askedForTokens(from.Node, msg)
+	case TokenList:
+		a.tokensCame(from.Node, msg)
 	case RevokedHeard:
 		a.revokedHeard(from.Node, msg)
 	default:

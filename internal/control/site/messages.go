@@ -27,6 +27,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
 	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},
 
+	64: AskTokens{}, 65: TokenList{},
+
 	70: Paused{}, 71: PausedHeard{},
 
 	80: Purge{}, 81: Purged{},
@@ -62,7 +64,7 @@ func priority(msg any) loop.Priority {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat, health.Ping, health.Pong:
 		return loop.High
-	case Locate, Claim, Notice, Noticed: // their number goes by that of requests, and each is repeated until answered
+	case Locate, Claim, Notice, Noticed, AskTokens: // their number goes by that of requests, and each is repeated until answered
 		return loop.Low
 	}
 	return loop.Normal

@@ -34,7 +34,7 @@ type task struct {
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell) == 0 {
+	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell)+len(a.ledger.ToAsk(rec)) == 0 {
 		delete(a.tasks, name)
 		return
 	}
@@ -72,6 +72,9 @@ func (e *task) run() {
 		if !rec.Held {
 			e.sendSite(site, e.turn, Notice{rec.Sighting()})
 		}
+	}
+	for _, site := range e.ledger.ToAsk(rec) {
+		e.sendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
 	}
 	if claim, ok := e.claim(e.name); ok {
 		e.sendSite(e.ledger.Registrar(e.name), e.turn, claim)

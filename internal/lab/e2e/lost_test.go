@@ -19,7 +19,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestDeclareLostListsEveryDesktopOfTheSite(t *testing.T) {
@@ -215,8 +214,6 @@ func TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent(t *testing.T) {
 	w.on("north/1").must("desktop", "assign", "second", "--user", "ann")
 	back()
 	w.whole()
-	opened := user.run("desktop", "show", "second")
-	openbug.Shows(t, "assign-misses-token", func(t openbug.T) {
-		require.Zero(t, opened.code, "the command succeeded, and the user's token does not open the desktop")
-	})
+	require.Eventually(t, func() bool { return user.run("desktop", "show", "second").code == 0 }, time.Minute, 50*time.Millisecond,
+		"the command succeeded, and the user's token does not open the desktop")
 }
