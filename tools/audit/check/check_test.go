@@ -25,6 +25,8 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 
 		{"two are allowed to run", func(r R) { r.Doubles = []Double{{Desktop: "d"}} }, []Rule{OneOwner}},
 		{"the source works on", func(r R) { r.Runs[0] = run("a/1", 0, 10_310) }, []Rule{OneOwner}},
+		{"a standby is filled between late looks", func(r R) { r.Runs[1] = run("b/1", 9700, 60_000); r.lapse(9700, 10_000) }, nil},
+		{"the source works on after a late look", func(r R) { r.Runs[0] = run("a/1", 0, 10_410); r.lapse(10_200, 10_300) }, []Rule{OneOwner}},
 		{"a new process has the old epoch", func(r R) { r.Stops[0].Epoch = 1 }, []Rule{Epochs}},
 		{"an epoch is shown to fall", func(r R) { r.Sightings[0].Epoch = 3 }, []Rule{Epochs}},
 		{"two hosts share an epoch", func(r R) { r.shown().Epoch = 1 }, []Rule{Epochs}},
@@ -139,6 +141,9 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 			r.shown().Stalls = slices.Repeat([]Stall{{Ended: date(50_000)}}, 8)
 		}, []Rule{Reports}},
 		{"it may run, and does no work", func(r R) { r.Runs[1] = run("b/1", 10_700, 60_000) }, []Rule{Freeze}},
+		{"the audit does not look", func(r R) { r.Runs[1] = run("b/1", 10_700, 60_000); r.lapse(10_200, 10_700) }, nil},
+		{"it does no work, and one look is late", func(r R) { r.Runs[1] = run("b/1", 10_800, 60_000); r.lapse(10_200, 10_300) }, []Rule{Freeze}},
+		{"a long freeze while the audit does not look", func(r R) { r.freeze(10_501); r.lapse(10_000, 10_600) }, []Rule{Freeze}},
 		{"a stop for a peer's crash", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.stop(21_000) }, []Rule{Freeze, Wait}},
 		{"a stop for both peers' crashes", func(r R) { r.fault(Kill, "b/2", 20_000, 22_000); r.fault(Kill, "b/3", 20_000, 22_000); r.stop(23_000) }, nil},
 		{"a stop for two faults elsewhere", func(r R) { r.fault(Kill, "c/2", 20_000, 22_000); r.fault(Kill, "c/3", 20_000, 22_000); r.stop(23_000) }, []Rule{Freeze, Wait}},

@@ -25,6 +25,7 @@ type History struct {
 	Stops      []Stop
 	Doubles    []Double
 	Runs       []Run
+	Lapses     []Lapse
 	Samples    []Sample
 }
 

@@ -27,6 +27,10 @@ func (d *desktop) look(window []byte) {
 	present := slices.Clone(d.processes)
 	d.mu.Unlock()
 	now := history.Now()
+	if d.looked != 0 && now-d.looked > lapseAfter {
+		d.log.Add(history.Lapse{Span: history.Span{From: d.looked, To: now}, Desktop: d.Name})
+	}
+	d.looked = now
 	for _, p := range present {
 		if d.trails[p] == nil {
 			d.trails[p] = &trail{run: history.Run{Span: history.Span{From: now, To: now}, Desktop: d.Name, Node: p.node}}

@@ -13,6 +13,7 @@ type desktop struct {
 	history.Desktop
 	chores chan func()         // done in order, so that the sampler never waits for one
 	trails map[*process]*trail // belongs to the goroutine that looks
+	looked history.Instant     // likewise
 
 	mu        sync.Mutex // guards the rest
 	processes []*process
