@@ -105,6 +105,7 @@ type Replica struct {
 	tidying  bool
 	err      error // why the store must be opened again
 	unread   int   // the times in a row for which that has been store.ErrUnreadable
+	resting  bool  // between two tries at that, so no worker is replacing the store
 	damaged  bool
 	checking bool
 	resuming bool // what the store was opened with has yet to be synced, so the queue is not empty
@@ -287,7 +288,8 @@ func (r *Replica) committed(job *commit) {
 	r.damaged = r.damaged || errors.Is(job.err, store.ErrLarger)
 	r.err, r.damaged = job.err, r.damaged || errors.Is(job.err, store.ErrDamaged) || r.unread > unreadableTries
 	if job.err != nil {
-		r.cfg.Loop.After(retryDisk, func() { r.busy = false; r.work() })
+		r.resting = true
+		r.cfg.Loop.After(retryDisk, func() { r.busy, r.resting = false, false; r.work() })
 		r.cfg.Changed()
 		return
 	}

@@ -127,6 +127,28 @@ func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	})
 }
 
+func TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: 2 * shortFailover}, *plays, func(s stage) {
+		s.stormy = true
+		host := s.node("a/1")
+		for _, n := range s.site("a") {
+			n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+		}
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40})
+		segment, _ := host.segment(s.d)
+		host.failDisk("the disk is full, but for the ledger's reserve", func(op memfs.Op, name string) error {
+			if op == memfs.OpWrite && name == segment {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.until("it leaves", 2*soon, func() bool { return s.d.record.Host.Node != host.name })
+		s.keepsWriting(time.Second)
+		s.neverRebooted()
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+	})
+}
+
 func TestAHostWhosePeersAreAsFullKeepsItsDesktop(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy = true
