@@ -10,7 +10,7 @@
 
 A sibling: other hosts' writes filled the last of the disk, the node was marked down for it, and a node that is down is not drained. A node that has only run out of room now stays up until it hosts nothing.
 
-A tester found another: a write that had itself met the full disk was never spilled, so no pause could drain it. It now is, while the desktop is paused to leave (`TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory`).
+A tester found [another](full-host-drain-never-pauses.md).
 
 **Cost.** Writes wait for as long as the drain takes to reach their desktop.
 

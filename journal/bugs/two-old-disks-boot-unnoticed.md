@@ -11,6 +11,6 @@ After a power cut every replica is unlisted. That is only an event, `disk.truste
 
 **Cost.** Two machines that restart together raise the alarm even if their disks are sound, since nothing tells them from two that were put back.
 
-**Left as it was.** Two old disks in a power cut of the whole site give the event and no alarm.
+**Status** open. The writes are still lost, and no fix is possible while a write is acknowledged on two disks: both copies are gone. Two old disks in a power cut of the whole site give the event and no alarm.
 
-**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` in `internal/lab/sim`.
+**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` in `internal/lab/sim`, and `TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags`, which is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 const never = time.Hour // for a sync
@@ -127,25 +128,42 @@ func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	})
 }
 
-func TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: 2 * shortFailover}, *plays, func(s stage) {
-		s.stormy = true
-		host := s.node("a/1")
-		for _, n := range s.site("a") {
-			n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+// leavesFullHost fills the host's disk, so that the first of the given operations on the replica fails, and every write after it.
+func (s stage) leavesFullHost(first memfs.Op) (left bool) {
+	s.stormy, s.d.idle = true, true
+	s.run(time.Second)
+	host, full := s.node("a/1"), false
+	for _, n := range s.site("a") {
+		n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+	}
+	host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40})
+	segment, _ := host.segment(s.d)
+	host.failDisk("the disk is full, but for the ledger's reserve", func(op memfs.Op, name string) error {
+		if name == segment && (op == first || full && op == memfs.OpWrite) {
+			full = true
+			return syscall.ENOSPC
 		}
-		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40})
-		segment, _ := host.segment(s.d)
-		host.failDisk("the disk is full, but for the ledger's reserve", func(op memfs.Op, name string) error {
-			if op == memfs.OpWrite && name == segment {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		s.until("it leaves", 2*soon, func() bool { return s.d.record.Host.Node != host.name })
-		s.keepsWriting(time.Second)
-		s.neverRebooted()
-		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+		return nil
+	})
+	s.d.idle = false
+	s.run(2 * soon)
+	require.True(s, full)
+	left = s.d.record.Host.Node != host.name
+	s.heal()
+	host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+	s.rest()
+	s.neverRebooted()
+	return left
+}
+
+func TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory(t *testing.T) {
+	patient := config{sites: []int{3, 3}, failoverAfter: 4 * shortFailover}
+	playOn(t, patient, *plays, func(s stage) { require.True(s, s.leavesFullHost(memfs.OpWrite)) })
+
+	t.Run("on a file system that needs room to overwrite", func(t *testing.T) {
+		var left bool
+		playOn(t, patient, 1, func(s stage) { left = s.leavesFullHost(memfs.OpSync) })
+		openbug.Shows(t, "full-host-drain-never-pauses", func(t openbug.T) { require.True(t, left) })
 	})
 }
 

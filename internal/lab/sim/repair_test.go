@@ -148,3 +148,26 @@ func TestDesktopsAreMovedOffASlowPort(t *testing.T) {
 	})
 	openbug.Shows(t, "slow-port-never-drained", func(t openbug.T) { require.NotEqual(t, cluster.Node("a/1"), host) })
 }
+
+func TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags(t *testing.T) {
+	err := simulate(1, nil, func(w *world) {
+		w.build(config{sites: []int{3, 3}, failoverAfter: time.Minute, think: 60 * time.Millisecond})
+		w.rest()
+		s := stage{w, w.create("ann", "a")}
+		s.rest()
+		s.stormy = true
+		s.keepsWriting(time.Second)
+		s.node("a/3").crashDaemon()
+		old := s.backups()
+		s.keepsWriting(2 * soon)
+		for _, n := range s.site("a")[:2] {
+			n.crashOnto(old[n])
+		}
+		s.rest()
+		s.keepsWriting(soon)
+	})
+	if err != nil {
+		require.ErrorContains(t, err, "C3")
+	}
+	openbug.Shows(t, "two-old-disks-boot-unnoticed", func(t openbug.T) { require.NoError(t, err) })
+}
