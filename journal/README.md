@@ -178,3 +178,196 @@ Older entries name packages by paths such as `internal/ledger`. They now lie in 
 | errand | task |
 | the package `link` | `net/uplink`, with its decisions in `policy` |
 | the package `precopy` | `move/send`, `move/receive` and their neighbours |
+
+## Against losing a good copy
+
+| Entry | Subject |
+|---|---|
+| [setting-aside](setting-aside.md) | Deleting only on a positive record |
+| [marks](marks.md) | Noticing a copy that has gone back |
+| [old-ledgers](old-ledgers.md) | How a ledger that may be old compares itself with other sites |
+| [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
+| [signed-losses](signed-losses.md) | Who may say that a site is lost |
+| [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
+| [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
+| [promise-check](promise-check.md) | What those checks found |
+| [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
+
+## Bugs
+
+Each file says how a bug showed, its cause, its fix and what that cost. The [README](../README.md#known-issues) lists those that are open.
+
+| Entry | Subject |
+|---|---|
+| [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
+| [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
+| [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
+| [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
+| [bulk-create-unusable-site](bugs/bulk-create-unusable-site.md) | A sheet was half carried out, and reported as refused |
+| [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
+| [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
+| [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
+| [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
+| [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
+| [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
+| [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
+| [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
+| [connect-fails-at-cut-off-site](bugs/connect-fails-at-cut-off-site.md) | `connect` gave up when the nearest site was cut off |
+| [connect-hangs-after-declare-lost](bugs/connect-hangs-after-declare-lost.md) | connect hung once its desktop had resumed in an old epoch |
+| [connect-keeps-old-gateways](bugs/connect-keeps-old-gateways.md) | connect never learned of new nodes |
+| [connect-moves-pinned-desktop](bugs/connect-moves-pinned-desktop.md) | `connect` with an admin's file moved a pinned desktop |
+| [console-conns-fill-desktop](bugs/console-conns-fill-desktop.md) | Closed console connections filled a virtual machine |
+| [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that falls 1 MiB behind is disconnected |
+| [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
+| [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
+| [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
+| [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
+| [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
+| [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
+| [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
+| [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
+| [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
+| [declare-lost-misses-moving-desktop](bugs/declare-lost-misses-moving-desktop.md) | `declare-lost` missed a desktop that moved while it asked |
+| [declare-lost-silent-third-site](bugs/declare-lost-silent-third-site.md) | `declare-lost` resumed a desktop that ran at a silent site |
+| [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
+| [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
+| [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
+| [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
+| [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
+| [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
+| [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
+| [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
+| [emptied-store-spreads](bugs/emptied-store-spreads.md) | A copy that vanished under its daemon emptied the other two |
+| [empty-allow-list-leaks-by-dns](bugs/empty-allow-list-leaks-by-dns.md) | A guest that was allowed nothing could pass data out by DNS |
+| [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
+| [emulator-memory-not-counted](bugs/emulator-memory-not-counted.md) | QEMU's own memory is not counted |
+| [erase-repeat-refused](bugs/erase-repeat-refused.md) | An erasure whose answer was lost was reported as refused |
+| [erase-takes-layer-of-rollout](bugs/erase-takes-layer-of-rollout.md) | An erasure deleted the last copy of a layer that another site awaited |
+| [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
+| [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
+| [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
+| [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
+| [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
+| [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
+| [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
+| [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
+| [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
+| [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop drops a client that has been silent for 5 s |
+| [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
+| [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
+| [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
+| [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |
+| [grown-disk-loses-checkpoint](bugs/grown-disk-loses-checkpoint.md) | Growing a disk voided its checkpoints |
+| [grown-disk-loses-notes](bugs/grown-disk-loses-notes.md) | Growing a stand-in's disk lost its notes |
+| [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
+| [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
+| [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
+| [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
+| [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
+| [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
+| [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
+| [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
+| [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
+| [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
+| [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
+| [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
+| [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
+| [late-push-after-rm](bugs/late-push-after-rm.md) | A late `image push` brought back a removed image |
+| [late-remove-after-drain](bugs/late-remove-after-drain.md) | A late node remove locked a node out after a later drain |
+| [late-site-recover-locks-out](bugs/late-site-recover-locks-out.md) | A late `site recover` locked out nodes that were back |
+| [late-site-recover-other-block](bugs/late-site-recover-other-block.md) | A late `site recover` gave up a block that its operator never saw |
+| [late-token-after-revoke](bugs/late-token-after-revoke.md) | A late token issue outlived a revocation |
+| [late-token-issue](bugs/late-token-issue.md) | A late token issue landed on a new desktop |
+| [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
+| [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
+| [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
+| [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
+| [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
+| [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
+| [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
+| [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
+| [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
+| [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
+| [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
+| [no-reset-after-guest-restart](bugs/no-reset-after-guest-restart.md) | A waiting connection hung after the guest restarted itself |
+| [node-remove-loses-image](bugs/node-remove-loses-image.md) | Replacing a site's nodes lost its images |
+| [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
+| [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
+| [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
+| [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
+| [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
+| [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
+| [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
+| [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
+| [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
+| [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
+| [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
+| [passing-errors-condemn-copies](bugs/passing-errors-condemn-copies.md) | I/O errors that passed set sound copies aside |
+| [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
+| [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
+| [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
+| [power-cut-awaits-non-voter](bugs/power-cut-awaits-non-voter.md) | After a power cut, a node that stays off keeps its desktops down |
+| [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
+| [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
+| [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
+| [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
+| [queued-move-refused](bugs/queued-move-refused.md) | Moves that shared a link were refused as not converging |
+| [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
+| [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
+| [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
+| [recover-overwrites-checkpoint](bugs/recover-overwrites-checkpoint.md) | An old disk booted, and overwrote a later checkpoint |
+| [recovery-boots-rotten-checkpoint](bugs/recovery-boots-rotten-checkpoint.md) | `desktop recover` used a rotten checkpoint while another node had it sound |
+| [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
+| [refusals-blamed-on-link](bugs/refusals-blamed-on-link.md) | The report blamed an idle link for refusals |
+| [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
+| [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
+| [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
+| [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
+| [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
+| [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
+| [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
+| [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
+| [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) | A node on an old data folder kept an erased desktop's disk |
+| [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
+| [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
+| [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut are dropped as torn |
+| [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
+| [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
+| [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
+| [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
+| [shared-full-reboots](bugs/shared-full-reboots.md) | Three disks that filled at once rebooted desktops |
+| [shared-hang-reboots](bugs/shared-hang-reboots.md) | A hang of all disks rebooted the desktops whose disk returned last |
+| [shared-run-dir-kills-desktops](bugs/shared-run-dir-kills-desktops.md) | A second daemon killed the first one's desktops |
+| [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
+| [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
+| [silence-told-late](bugs/silence-told-late.md) | `connect` said nothing for half a minute when the network was down |
+| [silent-move-never-fails](bugs/silent-move-never-fails.md) | A move whose destination had no quorum never failed |
+| [site-clocks-erase-deleted](bugs/site-clocks-erase-deleted.md) | One wrong time server erased deleted desktops |
+| [site-recover-doubles-names](bugs/site-recover-doubles-names.md) | Two desktops ran under one name |
+| [site-recover-hides-risk](bugs/site-recover-hides-risk.md) | The plan of `site recover` called desktops safe that lost writes |
+| [site-recover-runs-desktop-twice](bugs/site-recover-runs-desktop-twice.md) | After `site recover` at a site that was cut off, a desktop ran twice for good |
+| [site-recover-strands-names](bugs/site-recover-strands-names.md) | Forgotten desktops could be neither recovered, deleted nor created |
+| [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
+| [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
+| [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
+| [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
+| [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops are never moved off a slow port |
+| [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
+| [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
+| [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
+| [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
+| [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |
+| [start-refused-in-empty-site](bugs/start-refused-in-empty-site.md) | A start was refused as "full" while a node of the site was empty |
+| [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
+| [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
+| [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
+| [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
+| [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
+| [twin-purge-ends-live-desktop](bugs/twin-purge-ends-live-desktop.md) | Deleting a stale twin destroyed the real desktop in its next move |
+| [two-old-disks-boot-unnoticed](bugs/two-old-disks-boot-unnoticed.md) | A disk that lacked writes could boot unnoticed |
+| [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
+| [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
+| [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
+| [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
+| [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compares two clocks |

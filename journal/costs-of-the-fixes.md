@@ -1,0 +1,23 @@
+# What protocol version 3's fixes cost in time
+
+cf2d4c0 and d07f534 ran in turn, three times each, on one 32-core AMD EPYC machine that did nothing else. Each cell gives the runs in order.
+
+```sh
+go run ./experiments/disk -rounds 1 -length 1500ms -only '^write 4 KiB.*random'
+driftdesk lab run freeze.toml --report out.json   # scenarios/freeze.toml with repeat = 5
+```
+
+| | cf2d4c0 | d07f534 |
+|---|---|---|
+| 4 KiB writes a second at the guest's socket, depth 1 | 1,059, 1,151, 1,127 | 1,123, 1,150, **724** |
+| The same at depth 32 | 9,349, 9,857, 9,640 | 9,839, 9,918, **8,021** |
+| qemu-nbd beside it, depth 1 | 2,847, 2,773, 3,481 | 2,756, 2,948, 2,486 |
+| qemu-nbd, depth 32 | 3,698, 3,792, 3,608 | 3,984, 4,064, 3,017 |
+| Median freeze of 50 writers' moves, ms | 145, 144, 145 | 145, 147, 146 |
+| Their longest | 199, 218, 227 | 179, 207, 231 |
+| Median freeze of 10 readers' moves | 154, 165, 158 | 159, 157, 158 |
+| Their longest | 209, 207, 210 | 189, 183, 202 |
+
+Every move arrived, and no run had a violation. The third run of d07f534 wrote a third slower at depth 1. qemu-nbd was slowest in that run too, but by less, so the disk does not explain all of it. It was not repeated.
+
+cf2d4c0's copy of the experiment could not import its own image, so both sides used the later one. Virtual machines' freezes were not timed. The costs in availability are in each bug's file.
