@@ -102,6 +102,9 @@ func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) er
 			t.heard = time.Now()
 		case time.Since(t.heard) > patience:
 			t.sender.route.Forget()
+			if node := t.sender.route.Named(); node != "" {
+				return fmt.Errorf("no answer from %s, which may be down, or from a scheduler of the link to it", node)
+			}
 			return fmt.Errorf("the link to %s has no scheduler that answers", t.sender.to.site)
 		}
 		var broken <-chan struct{}
