@@ -10,6 +10,6 @@
 
 **Cost.** That peer's older version of the block is gone, so giving the block up puts the image's in its place. It needs protocol version 3.
 
-**Left as it was.** After a failover or a restart of the host's daemon, writes still wait. The peer may then hold a later version of the block, which would be the only good one.
+**Status** open after a failover or a restart of the host's daemon, when writes still wait. The peer may then hold a later version of the block, which would be the only good one.
 
-**Test.** `TestARottenBlockHoldsUpNoWriteToAnother` in `internal/lab/sim`.
+**Test.** `TestARottenBlockHoldsUpNoWriteToAnother` in `internal/lab/sim`, whose last part is expected to fail.

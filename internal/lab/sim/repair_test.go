@@ -28,37 +28,54 @@ func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
 	})
 }
 
-func TestARottenBlockHoldsUpNoWriteToAnother(t *testing.T) {
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
-		s.stormy = true
-		host, lagging := s.node("a/1"), s.node("a/3").crashDaemon()
-		before := s.d.disk[0][0]
-		s.until("a block is on two nodes only", time.Minute, func() bool {
-			return s.d.disk[0][0] != before && len(s.d.disk[0]) == 1 && len(s.d.disk[0][0].content.Data) > 0
-		})
-		s.d.idle = true
+// writesPastRot has a block rot on the host while its only other copy is away, and reports whether a write to another is acknowledged.
+func (s stage) writesPastRot(restart bool) (answered bool) {
+	s.stormy = true
+	host, lagging := s.node("a/1"), s.node("a/3").crashDaemon()
+	s.run(time.Second) // for the writes that it had been sent
+	before := s.d.disk[0][0]
+	s.until("a block is on two nodes only", time.Minute, func() bool {
+		return s.d.disk[0][0] != before && len(s.d.disk[0]) == 1 && len(s.d.disk[0][0].content.Data) > 0
+	})
+	s.d.idle = true
+	if s.run(soon); restart {
+		host.crashDaemon().heal()
 		s.run(soon)
-		require.True(s, host.rot(s.d, 0))
-		away := s.node("a/2").crashDaemon()
-		lagging.heal()
-		s.until("the ledger hears of the block", 4*soon, func() bool { return s.d.record.Rotten() })
+	}
+	require.True(s, host.rot(s.d, 0))
+	away := s.node("a/2").crashDaemon()
+	lagging.heal()
+	s.until("the ledger hears of the block", 4*soon, func() bool { return s.d.record.Rotten() })
 
-		var answered bool
-		same, err := host.daemon.agent.Replica(s.d.name).Store().Get(blocks[1:2])
-		require.NoError(s, err)
-		host.daemon.agent.Write(s.d.name, s.d.record.Epoch, same, false, func(err error) { answered = err == nil })
-		s.until("a write to another block is acknowledged", soon, func() bool { return answered })
+	var acknowledged bool
+	same, err := host.daemon.agent.Replica(s.d.name).Store().Get(blocks[1:2])
+	require.NoError(s, err)
+	host.daemon.agent.Write(s.d.name, s.d.record.Epoch, same, false, func(err error) { acknowledged = err == nil })
+	s.run(soon)
+	if answered = acknowledged; answered {
 		_, err = s.node("a/3").daemon.agent.Replica(s.d.name).Store().Get(blocks[:1])
 		require.ErrorAs(s, err, new(*store.RotError))
+	}
 
-		away.heal()
-		s.rest()
-		s.run(time.Second)
-		for _, n := range s.site("a") {
-			_, err = n.daemon.agent.Replica(s.d.name).Store().Get(blocks)
-			require.NoError(s, err)
-		}
-		s.neverRebooted()
+	away.heal()
+	s.rest()
+	s.run(time.Second)
+	for _, n := range s.site("a") {
+		_, err = n.daemon.agent.Replica(s.d.name).Store().Get(blocks)
+		require.NoError(s, err)
+	}
+	s.neverRebooted()
+	return answered
+}
+
+func TestARottenBlockHoldsUpNoWriteToAnother(t *testing.T) {
+	patient := config{sites: []int{3, 3}, failoverAfter: time.Minute}
+	playOn(t, patient, *plays, func(s stage) { require.True(s, s.writesPastRot(false)) })
+
+	t.Run("after a restart of the host's daemon", func(t *testing.T) {
+		var answered bool
+		playOn(t, patient, 1, func(s stage) { answered = s.writesPastRot(true) })
+		openbug.Shows(t, "rotten-block-holds-all-writes", func(t openbug.T) { require.True(t, answered) })
 	})
 }
 
