@@ -76,15 +76,20 @@ func TestAClientStaysWhenEveryGatewayIsSlow(t *testing.T) {
 	c, press := typist(r, path)
 	was, changed := c.Route()
 	hellos := path.hellos.Load()
-	path.delay.Store(int64(1200 * time.Millisecond))
+	const delay = 1200 * time.Millisecond
+	path.delay.Store(int64(delay))
+	due := time.Now().Add(delay)
 	press()
+	// Until the acknowledgement is back, a path that turns fast would let a new handshake win fairly.
+	require.Eventually(t, func() bool { return c.Silence() < time.Since(due) }, patience, time.Millisecond)
 	path.delay.Store(0)
 	time.Sleep(time.Second) // for what is on its way
 	press()
 	require.Greater(t, path.hellos.Load(), hellos, "it began to look for another")
 	select {
 	case <-changed:
-		t.Fatalf("it left %s", was.Gateway)
+		now, _ := c.Route()
+		t.Fatalf("it left %s for %s: %v", was.Gateway, now.Gateway, now.Failure)
 	default:
 	}
 }
