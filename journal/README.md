@@ -201,7 +201,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 |---|---|
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
+| [audit-late-looks](bugs/audit-late-looks.md) | The audit took its own late looks for freezes and for two owners |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
+| [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-unusable-site](bugs/bulk-create-unusable-site.md) | A sheet was half carried out, and reported as refused |
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
@@ -234,6 +236,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
@@ -254,6 +257,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop drops a client that has been silent for 5 s |
+| [full-host-drain-never-pauses](bugs/full-host-drain-never-pauses.md) | A desktop whose write had met a full disk could not be drained |
 | [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
 | [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
@@ -264,6 +268,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
 | [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
+| [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
@@ -284,9 +289,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
+| [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
+| [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
 | [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
@@ -303,7 +310,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
-| [passing-errors-condemn-copies](bugs/passing-errors-condemn-copies.md) | I/O errors that passed set sound copies aside |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
 | [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
@@ -336,6 +342,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
 | [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
+| [shared-eio-downs-site](bugs/shared-eio-downs-site.md) | I/O errors that passed set sound copies aside |
 | [shared-full-reboots](bugs/shared-full-reboots.md) | Three disks that filled at once rebooted desktops |
 | [shared-hang-reboots](bugs/shared-hang-reboots.md) | A hang of all disks rebooted the desktops whose disk returned last |
 | [shared-run-dir-kills-desktops](bugs/shared-run-dir-kills-desktops.md) | A second daemon killed the first one's desktops |

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
+	rights "github.com/landlock-lsm/go-landlock/landlock/syscall"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,6 +46,7 @@ func confine(variable string) error {
 		landlock.ROFiles("/etc/ld.so.cache", "/etc/localtime").IgnoreIfMissing(),
 		landlock.RWFiles("/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm").IgnoreIfMissing(),
 		landlock.RWDirs("."),
+		landlock.PathAccess(rights.AccessFSMakeSock, "/"), // for a wrapper that adds a monitor; it opens nothing that exists
 	)
 	if err == nil {
 		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0))

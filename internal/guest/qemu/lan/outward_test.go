@@ -34,12 +34,12 @@ import (
 // The guest's server. The daemon is given a dialer that leads to the test instead.
 var far = netip.MustParseAddrPort("192.0.2.1:80")
 
-type leasedForGood struct{}
+type alwaysLeased struct{}
 
-func (leasedForGood) Config() guest.Config  { return guest.Config{Desktop: "anns"} }
-func (leasedForGood) Paused() bool          { return false }
-func (leasedForGood) LeaseEnd() clock.Time  { return math.MaxInt64 }
-func (leasedForGood) Done() <-chan struct{} { return nil }
+func (alwaysLeased) Config() guest.Config  { return guest.Config{Desktop: "anns"} }
+func (alwaysLeased) Paused() bool          { return false }
+func (alwaysLeased) LeaseEnd() clock.Time  { return math.MaxInt64 }
+func (alwaysLeased) Done() <-chan struct{} { return nil }
 
 // A rig is a stack that stands for a guest, behind a LAN and a daemon.
 type rig struct {
@@ -66,7 +66,7 @@ func newRig(t *testing.T, dial func() (net.Conn, error)) *rig {
 	workers.Go(func() {
 		_ = outbound.Serve(t.Context(), listener, outbound.Config{
 			Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}}, Log: slog.New(slog.DiscardHandler),
-			Find:   func(string) (outbound.Guest, bool) { return leasedForGood{}, true },
+			Find:   func(string) (outbound.Guest, bool) { return alwaysLeased{}, true },
 			Nodes:  func(context.Context) (outbound.Nodes, error) { return outbound.Nodes{}, nil },
 			Uplink: func(string, bool, int) bool { return true },
 			Dial:   func(context.Context, string, string) (net.Conn, error) { return dial() },
