@@ -358,6 +358,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
+| [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops are never moved off a slow port |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
