@@ -291,6 +291,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
+| [marks-go-back-too](bugs/marks-go-back-too.md) | A host that is put back together with its marks can lose writes |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
 | [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
@@ -334,6 +335,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
+| [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch goes unnoticed |
+| [restored-copy-moves-on](bugs/restored-copy-moves-on.md) | A restored site's stale copy can move on |
 | [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) | A node on an old data folder kept an erased desktop's disk |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |

@@ -20,6 +20,7 @@ func TestEachBreachIsFoundAndEachExceptionAllowed(t *testing.T) {
 		{"a calm run", func(R) {}, nil},
 		{"a crash of the host", R.crash, nil},
 		{"no runs", func(r R) { r.Runs = nil }, []Rule{Evidence}},
+		{"most looks are late", func(r R) { r.lapse(0, 50_000) }, []Rule{Evidence}},
 		{"an empty record", func(r R) { r.History = History{} }, []Rule{Evidence}},
 		{"a daemon exits", func(r R) { r.Failures = []Failure{{Rule: Daemons}} }, []Rule{Daemons}},
 

@@ -19,8 +19,16 @@ func (t *trial) stops() {
 			t.violate(history.Reports, s.From, "it has no stall for its stop of %v%s", s, t.describe(s.Span))
 		}
 	}
+	var unwatched, running time.Duration
 	for _, l := range t.Lapses {
 		t.tally("lapse of the audit's looks", l.Length())
+		unwatched += l.Length()
+	}
+	for _, run := range t.Runs {
+		running += run.Length()
+	}
+	if unwatched > running/4 {
+		t.violate(history.Evidence, 0, "the looks at its work were late for %v of the %v for which it ran", unwatched, running)
 	}
 	var last history.Run
 	for _, run := range t.Runs {
