@@ -16,7 +16,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
-// abandonedAfter is how long a guest goes on with no lease and no socket.
+// abandonedAfter spaces a guest's looks at its lease and its socket. It ends at the second in a row that finds neither.
+// One that waits for a move's last round so uses no processor, by which it could be taken for running.
 const abandonedAfter = 10 * time.Second
 
 func straggler(dir string, log *slog.Logger, dress func(Guest) guest.Guest) guest.Straggler {
@@ -72,11 +73,11 @@ func killOwner(dir string) error {
 
 // exitOnceAbandoned ends this process when no daemon leases it and none can find it again, as after run_dir has been emptied.
 func (s *Shell) exitOnceAbandoned(ctx context.Context) {
-	for reachable := time.Now(); clock.Sleep(ctx, time.Second) == nil; {
-		if s.Control.Permit().Leased() || !errors.Is(unix.Fstatat(folderFD, SocketName, new(unix.Stat_t), 0), unix.ENOENT) {
-			reachable = time.Now()
-		} else if time.Since(reachable) > abandonedAfter {
+	for was := false; clock.Sleep(ctx, abandonedAfter) == nil; {
+		abandoned := !s.Control.Permit().Leased() && errors.Is(unix.Fstatat(folderFD, SocketName, new(unix.Stat_t), 0), unix.ENOENT)
+		if abandoned && was {
 			os.Exit(1)
 		}
+		was = abandoned
 	}
 }

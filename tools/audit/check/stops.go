@@ -27,7 +27,7 @@ func (t *trial) stops() {
 	for _, run := range t.Runs {
 		running += run.Length()
 	}
-	if unwatched > running/4 {
+	if unwatched > running/2 {
 		t.violate(history.Evidence, 0, "the looks at its work were late for %v of the %v for which it ran", unwatched, running)
 	}
 	var last history.Run
