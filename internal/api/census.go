@@ -38,7 +38,7 @@ func (s *server) listDesktopsAs(ctx context.Context, sites []cluster.Site, q *ap
 
 // listOnce joins the sites' lists as they are.
 func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
-	here := func() ([]*apiv1.Desktop, error) { return s.residents(ctx, q) }
+	here := func(ctx context.Context) ([]*apiv1.Desktop, error) { return s.residents(ctx, q) }
 	return list(ctx, s, sites, here, func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
 		q := proto.CloneOf(q)
 		q.Site = string(site)
@@ -87,17 +87,12 @@ func latest(desktops []*apiv1.Desktop) []*apiv1.Desktop {
 }
 
 func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, error) {
-	if q.GetUser() != "" { // tokens are given out by this list, so it must have the latest changes
-		if err := s.catchUp(ctx); err != nil {
-			return nil, err
-		}
-	}
 	matches := func(wanted, name string) bool {
 		return wanted == "" || wanted == name || q.GetAnyCase() && strings.EqualFold(wanted, name)
 	}
 	var views []view
 	var desktops []*apiv1.Desktop
-	err := s.read(func(state *ledger.State) {
+	err := s.readLatest(ctx, func(state *ledger.State) {
 		for _, d := range state.Desktops {
 			switch listed := d.InUse() || q.GetWithDeleted() && d.Presence == ledger.Resident; {
 			case !listed || !matches(q.GetUser(), d.User) || !matches(q.GetName(), d.Name):

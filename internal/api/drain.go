@@ -105,7 +105,7 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	drains, unreachable := list(ctx, s, sites, func() ([]*apiv1.Drain, error) { return s.drains(ctx) }, func(ctx context.Context, site cluster.Site) ([]*apiv1.Drain, error) {
+	drains, unreachable := list(ctx, s, sites, s.drains, func(ctx context.Context, site cluster.Site) ([]*apiv1.Drain, error) {
 		answer, err := listAt(ctx, s, site, peer.ListDrains, &apiv1.ListDrainsRequest{Site: string(site)})
 		return answer.GetDrains(), err
 	})

@@ -37,6 +37,7 @@ func (s *server) ListEvents(ctx context.Context, q *apiv1.ListEventsRequest) (*a
 	answer := new(apiv1.ListEventsResponse)
 	for i, r := range gather(ctx, sites, answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListEventsResponse, error) {
 		if site == s.self.Site() {
+			s.Site.Refresh(ctx)
 			return s.eventsHere(q, callerOf(ctx).Role), nil
 		}
 		return s.eventsAt(ctx, site, q)

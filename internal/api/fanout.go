@@ -86,12 +86,12 @@ func collectOrder[T any](ctx context.Context, sites []cluster.Site, ask func(con
 }
 
 // list is collect for a list that this node makes itself for its own site.
-func list[T any](ctx context.Context, s *server, sites []cluster.Site, here func() ([]T, error),
+func list[T any](ctx context.Context, s *server, sites []cluster.Site, here func(context.Context) ([]T, error),
 	there func(context.Context, cluster.Site) ([]T, error),
 ) (all []T, unreachable []string) {
 	return collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]T, error) {
 		if site == s.self.Site() {
-			return here()
+			return here(ctx)
 		}
 		return there(ctx, site)
 	})

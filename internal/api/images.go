@@ -25,8 +25,8 @@ func (s *server) ListImages(ctx context.Context, q *apiv1.ListImagesRequest) (*a
 	return &apiv1.ListImagesResponse{Images: images, UnreachableSites: unreachable}, nil
 }
 
-func (s *server) images() (images []*apiv1.Image, err error) {
-	err = s.read(func(state *ledger.State) {
+func (s *server) images(ctx context.Context) (images []*apiv1.Image, err error) {
+	err = s.readLatest(ctx, func(state *ledger.State) {
 		for name, image := range state.Images {
 			images = append(images, describeImage(name, state.Site, image))
 		}
@@ -42,11 +42,7 @@ func (s *server) imagesAt(ctx context.Context, site cluster.Site) ([]*apiv1.Imag
 // resolve looks a name up at this site, and failing that at the site of the node that took the call.
 func (s *server) resolve(ctx context.Context, name string) (image ledger.Image, err error) {
 	found := false
-	look := func(state *ledger.State) { image, found = state.Images[name] }
-	if err = s.read(look); err == nil && !found {
-		err = cmp.Or(s.catchUp(ctx), s.read(look))
-	}
-	if err != nil || found {
+	if err = s.readLatest(ctx, func(state *ledger.State) { image, found = state.Images[name] }); err != nil || found {
 		return image, err
 	}
 	asked := string(s.self.Site())

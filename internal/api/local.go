@@ -24,6 +24,14 @@ func (s *server) read(f func(*ledger.State)) error {
 	return nil
 }
 
+// readLatest is read for a list, which must have every change that a caller has been told of, through whichever node.
+func (s *server) readLatest(ctx context.Context, f func(*ledger.State)) error {
+	if s.Site.Refresh(ctx); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return s.read(f)
+}
+
 func (s *server) current() error { return s.read(func(*ledger.State) {}) }
 
 // apply changes this site's ledger, and records who asked. After UNAVAILABLE the change may yet be made.

@@ -26,7 +26,7 @@ func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequ
 		return nil, invalid("a search has at most %d bytes, and a page at most %d desktops", maxQuery, largestPage)
 	}
 	if q.Limit = cmp.Or(q.GetLimit(), usualPage); q.GetThisSite() {
-		return s.searchHere(q)
+		return s.searchHere(ctx, q)
 	}
 	wanted, err := s.chooseSites(q.GetSite())
 	if err != nil {
@@ -53,15 +53,15 @@ func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1
 	one := func(page *apiv1.SearchDesktopsResponse, err error) ([]*apiv1.SearchDesktopsResponse, error) {
 		return []*apiv1.SearchDesktopsResponse{page}, err
 	}
-	return list(ctx, s, sites, func() ([]*apiv1.SearchDesktopsResponse, error) { return one(s.searchHere(q)) },
+	return list(ctx, s, sites, func(ctx context.Context) ([]*apiv1.SearchDesktopsResponse, error) { return one(s.searchHere(ctx, q)) },
 		func(ctx context.Context, site cluster.Site) ([]*apiv1.SearchDesktopsResponse, error) {
 			return one(atSite(ctx, s, site, hedgeAfter, peer.SearchDesktops, q))
 		})
 }
 
-func (s *server) searchHere(q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
+func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
 	var records []record
-	if err := s.read(func(state *ledger.State) { records = candidates(state, q) }); err != nil {
+	if err := s.readLatest(ctx, func(state *ledger.State) { records = candidates(state, q) }); err != nil {
 		return nil, err
 	}
 	page, matches, more := search(records, q)

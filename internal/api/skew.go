@@ -96,7 +96,7 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 		return atSite(ctx, s, site, hedgeAfter, peer.ListLayers, q)
 	}
 	answer := new(apiv1.ListLayersResponse)
-	if answer.Uses, err = s.imageUses(); err != nil {
+	if answer.Uses, err = s.imageUses(ctx); err != nil {
 		return nil, err
 	}
 	nodes := s.Roster.Nodes(site)
@@ -109,8 +109,8 @@ func (s *server) ListLayers(ctx context.Context, q *apiv1.ListLayersRequest) (*a
 }
 
 // imageUses returns the images that this site names, and those that its desktops were made from.
-func (s *server) imageUses() ([]*apiv1.ListLayersResponse_Use, error) {
-	named, err := s.images()
+func (s *server) imageUses(ctx context.Context) ([]*apiv1.ListLayersResponse_Use, error) {
+	named, err := s.images(ctx)
 	uses := map[string]*apiv1.ListLayersResponse_Use{}
 	for _, image := range named {
 		uses[version(image)] = &apiv1.ListLayersResponse_Use{Image: image, Named: true}

@@ -96,7 +96,7 @@ func (s *server) standbyHere(ctx context.Context, q *apiv1.ListStandbysRequest) 
 	var d *ledger.Desktop
 	var live bool
 	var obstacle error
-	if err := s.read(func(state *ledger.State) {
+	if err := s.readLatest(ctx, func(state *ledger.State) {
 		d = state.Desktop(q.GetName())
 		live, obstacle = state.Live(d.Host), state.Obstacle(d, time.Now())
 	}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,7 +23,10 @@ const rebootsWithin = 24 * time.Hour
 
 // survey fills in this site's status.
 func (s *server) survey(ctx context.Context, status *apiv1.Site) {
+	var refreshing sync.WaitGroup
+	refreshing.Go(func() { s.Site.Refresh(ctx) })
 	silent := s.probeSilence(ctx)
+	refreshing.Wait()
 	s.Site.Do(func() { s.surveyLedger(status, silent) })
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
 }

@@ -340,6 +340,16 @@ func (m *Member) votedFor(request *pb.Message) bool {
 	return status.GetTerm() == request.GetTerm() && status.GetVote() == request.GetFrom()
 }
 
+// Renew asks for a lease from now, without waiting for the next renewal.
+func (m *Member) Renew() {
+	if m.raft == nil || m.answersTooSoon() {
+		return
+	}
+	m.asked = m.cfg.Loop.Now()
+	m.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.nonce), uint64(m.asked)))
+	m.handleReady()
+}
+
 // answersTooSoon reports whether Raft would confirm a barrier below what is committed. A leader knows that index only once it has
 // committed in its own term. Raft waits for that, unless the leader is the only voter.
 func (m *Member) answersTooSoon() bool {
@@ -377,10 +387,8 @@ func (m *Member) tick() {
 	if m.raft == nil {
 		return
 	}
-	if overdue := m.leased.Sub(now) < Lease-2*Renewal; (overdue || now.Sub(m.asked) >= Renewal) && !m.answersTooSoon() {
-		m.asked = now
-		m.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.nonce), uint64(now)))
-		m.handleReady()
+	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal {
+		m.Renew()
 	}
 	switch {
 	case m.lead == m.id:
