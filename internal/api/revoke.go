@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,8 +27,10 @@ const catchUpWithin = hedgeAfter / 3
 
 // RevokeTokens goes round the sites twice. The first round ends the tokens wherever it can. The second leaves each site
 // that answered owing the news to those that did not, and adds the IDs that were found, which are all that a gateway knows.
+// For all of a user's tokens that news is a sweep, by which a silent site finds the rest.
 // It returns once each node of the sites that answered has heard, or has no lease to act under.
 func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
+	began := time.Now()
 	given, err := givenAt(q)
 	if err = cmp.Or(requireUser(q.GetUser()), err); err != nil {
 		return nil, err
@@ -48,7 +51,6 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		return nil, err
 	}
 	inForce := time.Now().Add(leaseLeft)
-	reached := without(sites, unreachable)
 	other := func(t *apiv1.Token) bool {
 		if all {
 			return late && t.GetIssued().AsTime().After(given)
@@ -57,7 +59,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	}
 	tokens := slices.DeleteFunc(tokensOf(desktops), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
-		later, _ := s.listDesktops(ctx, reached, q.GetUser())
+		later, _ := s.listDesktops(ctx, without(sites, unreachable), q.GetUser())
 		tokens = slices.DeleteFunc(tokensOf(append(desktops, later...)), other)
 	}
 	if all && len(tokens) == 0 {
@@ -69,19 +71,33 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		for _, t := range tokens[max(len(tokens)-maxRevokedIDs, 0):] {
 			t.State, record.TokenIds = apiv1.TokenState_TOKEN_STATE_REVOKED, append(record.TokenIds, t.GetId())
 		}
+		record.Sweep = rand.Uint64() | 1
+		if late {
+			began = given
+		}
 	}
-	switch {
-	case len(unreachable) > 0 || all && len(tokens) > 0:
-		record.TellSites = unreachable
-		if _, _, _, err := s.recordAt(ctx, reached, record); err != nil {
+	for again := all || len(unreachable) > 0; again; { // a site that fails only now is owed the news too
+		record.TellSites, record.SweepAge = unreachable, durationpb.New(time.Since(began))
+		_, failed, _, err := s.recordAt(ctx, without(sites, unreachable), record)
+		if err != nil {
 			return nil, err
 		}
-	case len(tokens) == 0 && all:
+		unreachable, again = slices.Concat(unreachable, failed), len(failed) > 0
+	}
+	switch {
+	case len(tokens) > 0 || len(unreachable) > 0:
+	case all && !s.hasDesktop(ctx, q.GetUser()):
 		return nil, errorf(connect.CodeNotFound, "no desktop lists a token of user %s", q.GetUser())
-	case len(tokens) == 0:
+	case !all:
 		return nil, errorf(connect.CodeNotFound, "no desktop of user %s lists token %s, which is now revoked whoever has it", q.GetUser(), q.GetTokenId())
 	}
 	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable}, pause(ctx, time.Until(inForce), nil)
+}
+
+// hasDesktop counts deleted desktops too, whose tokens have ended with them.
+func (s *server) hasDesktop(ctx context.Context, user string) bool {
+	desktops, _ := s.listOnce(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, NamesOnly: true, WithDeleted: true})
+	return len(desktops) > 0
 }
 
 // recordAt fails only if none of the sites confirms. A node that has not heard may go on for leaseLeft.
@@ -156,6 +172,11 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledge
 			return revoke, invalid("the revocation's time is out of range")
 		}
 		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime()})
+	}
+	guarded := false
+	if s.Site.Do(func() { guarded = s.Site.Agent.State().Guarded() }); guarded && q.GetSweep() != 0 {
+		sweep := ledger.Sweep{ID: q.GetSweep(), User: q.GetUser(), Age: q.GetSweepAge().AsDuration()}
+		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Sweep: sweep, Before: time.Now()})
 	}
 	for _, site := range s.Roster.Sites() {
 		if slices.Contains(q.GetTellSites(), string(site)) {

@@ -112,6 +112,9 @@ code 4, but need not be repeated. 'driftdesk status' shows an alarm until all si
 			for _, t := range answer.GetTokens() {
 				show.Line(w, "token %s of %s is revoked", t.GetId(), t.GetUser())
 			}
+			if len(answer.GetTokens())+len(answer.GetUnreachableSites()) == 0 {
+				show.Line(w, "%s has no tokens", args[0])
+			}
 		})
 		if missed := incomplete(answer.GetUnreachableSites()); missed != nil {
 			return fmt.Errorf("the revocation is recorded, but there was %w: it takes effect there once any other site gets through", missed)

@@ -179,11 +179,15 @@ func (c AddToken) apply(t *txn) error {
 		if before := t.Revoked.Users[c.User]; !token.Issued.After(before) { // it came earlier, whatever the clocks say
 			token.Issued = before.Add(time.Nanosecond)
 		}
+		isNew := d.Standing(c.ID) == Stranger
 		if !d.list(token, t.now) {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrTooManyTokens)
 		}
 		if t.Revoked.enforce(&d.Access); d.Standing(c.ID) == Banned {
 			return pki.ErrRevoked
+		}
+		if isNew {
+			t.justIssued = append(t.justIssued, c.ID)
 		}
 		return nil
 	})

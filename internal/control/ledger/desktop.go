@@ -141,6 +141,8 @@ type Desktop struct {
 	// HandedOver is the latest change of user that a standby's site has been told of.
 	HandedOver Revocation `cbor:",omitzero"`
 
+	Departed Departed `cbor:",omitzero"` // replaced, never changed
+
 	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
 	Worth  float64
 	Valued time.Time

@@ -188,7 +188,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 	if err := decode(entry, func(body []byte) error { return wire.Decode(body, &b) }); err != nil {
 		return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
 	}
-	s.Index = index
+	s.Index, s.justIssued = index, nil
 	t := &txn{State: s, by: b.By, term: term, now: b.Now}
 	switch n := s.Nodes[b.By.Node]; {
 	case n.Health == Lost:

@@ -91,7 +91,7 @@ func (c LoseSite) apply(t *txn) error {
 	}
 	t.LostSites[c.Site] = true
 	t.removeSite(c.Site)
-	delete(t.Revoked.Owed, c.Site)
+	t.forgiveDebts(c.Site)
 	delete(t.OwedPauses, c.Site)
 	t.abandon()
 	if !t.Guarded() {

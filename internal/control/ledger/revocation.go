@@ -21,11 +21,15 @@ type Revocation struct {
 
 	// Handover, made at Before, ends only the access that one desktop's checkpoints give.
 	Handover Handover `cbor:",omitzero"`
+
+	// Sweep, made at Before, ends nothing by itself.
+	Sweep Sweep `cbor:",omitzero"`
 }
 
-// equal allows for a site in protocol version 2, which confirms a handover without that field.
+// equal allows for a site in protocol version 2, which confirms a handover or a sweep without that field.
 func (r Revocation) equal(other Revocation) bool {
-	return r.Token == other.Token && r.User == other.User && r.Before.Equal(other.Before) && (r.Handover == other.Handover || other.Handover == Handover{})
+	return r.Token == other.Token && r.User == other.User && r.Before.Equal(other.Before) &&
+		(r.Handover == other.Handover || other.Handover == Handover{}) && (r.Sweep.ID == other.Sweep.ID || other.Sweep.ID == 0)
 }
 
 // spent reports whether every token that r ends is long expired.
@@ -42,10 +46,13 @@ type Revocations struct {
 
 	// Owed holds what this site must go on telling each other site until it confirms. No list is empty.
 	Owed map[cluster.Site][]Revocation
+
+	Swept   map[uint64]time.Time `cbor:",omitempty"` // when each sweep was heard of, by its ID
+	Unswept map[string]time.Time `cbor:",omitempty"` // likewise for those that a lost site missed, by unsweptKey
 }
 
 func newRevocations() Revocations {
-	return Revocations{map[pki.TokenID]bool{}, map[string]time.Time{}, map[cluster.Site][]Revocation{}}
+	return Revocations{Tokens: map[pki.TokenID]bool{}, Users: map[string]time.Time{}, Owed: map[cluster.Site][]Revocation{}}
 }
 
 func (r Revocations) ends(user string, t Token) bool {
@@ -71,6 +78,8 @@ func (c Revoke) apply(t *txn) error {
 		switch {
 		case r.Handover.Name != "" && t.Guarded():
 			t.noteHandover(r)
+		case r.Sweep.ID != 0 && t.Guarded():
+			t.noteSweep(r.Sweep)
 		case r.User == "":
 			known.Tokens[r.Token] = true
 		case r.Before.After(known.Users[r.User]):
@@ -84,6 +93,7 @@ func (c Revoke) apply(t *txn) error {
 	}, func(d *Desktop) { known.enforce(&d.Access) })
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(t.now) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(t.now) })
+	t.forgetSweeps()
 	return nil
 }
 
@@ -95,9 +105,11 @@ func (t *txn) owe(r Revocation, sites []cluster.Site) {
 	}
 }
 
+func compareTokens(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }
+
 // All returns the revocations that are in force, in an order that depends on nothing else.
 func (r Revocations) All() (all []Revocation) {
-	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), func(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }) {
+	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), compareTokens) {
 		all = append(all, Revocation{Token: id})
 	}
 	for _, user := range slices.Sorted(maps.Keys(r.Users)) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -88,15 +87,6 @@ func TestADesktopIsMarkedOnlyIfItMayHaveGoneBack(t *testing.T) {
 	}
 }
 
-func TestRevokingAUsersTokensAtASiteWhoseClockIsBehind(t *testing.T) {
-	issued := time.Unix(1_800_000_000, 0)
-	f := newFixture(t, 3).upgraded()
-	f.do(Revoke{Revocations: []Revocation{{User: "lee", Before: issued.Add(time.Second - time.Minute)}}}) // a second later, by a clock that is a minute behind
-	openbug.Shows(t, "user-revocation-by-clock", func(t openbug.T) {
-		require.True(t, f.Revoked.ends("lee", Token{Issued: issued}))
-	})
-}
-
 // A site that has missed the loss grants the name to a new desktop.
 func TestAnOrphanWhoseNameIsTakenIsKept(t *testing.T) {
 	f := withOrphan(t)
@@ -117,4 +107,28 @@ func TestARecoveryEndsTheOpenDiskOfADesktopThatHasGoneBackBefore(t *testing.T) {
 	f := withOrphan(t)
 	f.claimBob(lostBob)
 	require.True(t, f.grantBob().Discontinued(&Seen{Revision: owner.Desktop("bob").Revision()}))
+}
+
+func TestADesktopFromASiteThatMissedASweepHasNoLiveToken(t *testing.T) {
+	sweepOf := func(user string, tell ...cluster.Site) Command {
+		return Revoke{Revocations: []Revocation{{Sweep: Sweep{ID: 1, User: user}}}, Tell: tell}
+	}
+	lose := LoseSite{Site: "c"}
+	for _, c := range []struct {
+		commands []Command
+		want     Standing
+	}{
+		{[]Command{sweepOf("lee", "c"), lose}, Banned},
+		{[]Command{lose, sweepOf("lee")}, Banned},
+		{[]Command{sweepOf("lee"), lose}, Welcome},
+		{[]Command{lose, sweepOf("max")}, Welcome},
+	} {
+		f := newFixture(t, 3).upgraded()
+		f.do(Keep{Sighting: lostBob, Spec: specOf("bob"), On: "a/1"})
+		for _, command := range c.commands {
+			f.do(command)
+		}
+		f.claimBob(lostBob)
+		require.Equal(t, c.want, f.grantBob().Standing(pki.TokenID{1}), c.commands)
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
@@ -63,6 +64,8 @@ type State struct {
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
 
 	speaks int // the version of this daemon
+
+	justIssued []pki.TokenID // by the latest entry
 
 	// Derived from Desktops and Claims.
 	loads   map[cluster.Node]Load

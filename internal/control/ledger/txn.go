@@ -29,6 +29,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 		t.count(old, 1)
 		return err
 	}
+	t.followTokens(old, d)
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
 	t.divert(d)

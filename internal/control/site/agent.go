@@ -140,6 +140,7 @@ type Agent struct {
 	survey          *survey                  // nil unless one is under way
 
 	announceAlarm *loop.Alarm
+	tokenAges     tokenAges
 	stalls        stallQueue
 	holdups       holdups
 	proposed      map[ledger.Command]bool // by proposeOnce, and not yet applied
@@ -158,6 +159,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
+	a.tokenAges = newAges()
 	a.loans.lent = map[string]*loan{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
@@ -406,6 +408,7 @@ func (a *Agent) changed(names []string) {
 	a.orderRunner.follow()
 	a.reaper.follow()
 	a.asides.follow()
+	a.noteAges()
 	if len(a.ledger.Revoked.Owed) > 0 {
 		a.announceAlarm.In(announceRepeat)
 	}

@@ -29,10 +29,10 @@ func (a *Agent) announceRevocations() {
 	if len(owed) == 0 || a.joined == 0 {
 		return
 	}
-	if _, leading := a.member.Leading(); leading {
-		for _, site := range slices.Sorted(maps.Keys(owed)) {
-			some := owed[site][:min(len(owed[site]), maxRevocations)]
-			a.sendSite(site, a.cfg.Rand.IntN(1<<16), Revoked{slices.Clone(some)})
+	_, leading := a.member.Leading()
+	for _, site := range slices.Sorted(maps.Keys(owed)) {
+		if all := a.withAges(owed[site]); leading {
+			a.sendSite(site, a.cfg.Rand.IntN(1<<16), Revoked{all[:min(len(all), maxRevocations)]})
 		}
 	}
 	a.announceAlarm.In(announceRepeat)
@@ -56,8 +56,13 @@ func (a *Agent) revoked(from cluster.Node, msg Revoked) {
 	if len(msg.Revocations) > maxRevocations || !a.Current() {
 		return
 	}
-	a.Propose(ledger.Revoke{Revocations: msg.Revocations}, func(err error) {
-		if err == nil {
+	ended, swept := a.sweptTokens(msg.Revocations)
+	if len(ended) > 0 {
+		a.Propose(ledger.Revoke{Revocations: ended, Tell: a.cfg.Roster.Sites()}, nil)
+	}
+	news := slices.DeleteFunc(slices.Clone(msg.Revocations), func(r ledger.Revocation) bool { return !swept && r.Sweep.ID != 0 })
+	a.Propose(ledger.Revoke{Revocations: news}, func(err error) {
+		if err == nil && swept {
 			a.Send(from, RevokedHeard(msg))
 		}
 	})

@@ -45,3 +45,60 @@ func TestADesktopCarriesARevocationToASiteThatNeverHeard(t *testing.T) {
 		require.Equal(s, ledger.Banned, s.record("b/1").Standing(id))
 	})
 }
+
+// issueAtA gives the desktop to ann, with a token that is issued by clocks which are a week ahead.
+func (s stage) issueAtA() pki.TokenID {
+	for _, name := range []cluster.Node{"a/1", "a/2", "a/3"} {
+		s.node(name).skew = week
+	}
+	_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	s.command("a", ledger.SetUser{Name: s.d.name, User: "ann"})
+	s.command("a", ledger.AddToken{Name: s.d.name, User: "ann", ID: id})
+	return id
+}
+
+// revokeAll does at one site what `token revoke ann` does.
+func (s stage) revokeAll(at cluster.Site, tell ...cluster.Site) {
+	s.command(at, ledger.Revoke{Tell: tell, Revocations: []ledger.Revocation{
+		{User: "ann", Before: wall(s.now)}, {Sweep: ledger.Sweep{ID: 1, User: "ann"}, Before: wall(s.now)},
+	}})
+}
+
+func TestRevokingAUsersTokensAtASiteWhoseClockIsAhead(t *testing.T) {
+	play(t, func(s stage) {
+		fromB, fromC := s.cut("a", "b", bothWays), s.cut("a", "c", bothWays)
+		old := s.issueAtA()
+		s.revokeAll("b", "a")
+		s.revokeAll("c", "a")
+		s.run(5 * time.Second)
+		replacement := s.issueAtA()
+		s.run(10 * time.Second)
+		fromC.heal()
+		s.until("site a hears", 3*soon, func() bool { return s.record("a/1").Standing(old) == ledger.Banned })
+		for _, name := range []cluster.Node{"b/1", "b/2", "b/3"} { // which so forget the sweep's age
+			s.node(name).crash()
+		}
+		fromB.heal()
+		s.heal()
+		s.until("site b has told it too", 3*soon, func() bool {
+			b := s.node("b/1").daemon
+			return b != nil && b.agent != nil && b.agent.State().Revoked.Tokens[old] && len(b.agent.State().Revoked.Owed) == 0
+		})
+		require.Equal(s, ledger.Welcome, s.record("a/1").Standing(replacement))
+	})
+}
+
+func TestASweepReachesADesktopThatHasLeft(t *testing.T) {
+	play(t, func(s stage) {
+		s.run(soon) // for the new sites to compare their ledgers
+		cut := s.cut("a", "c", bothWays)
+		id := s.issueAtA()
+		s.revokeAll("b")
+		s.revokeAll("c", "a")
+		s.d.move("b")
+		s.runsOn("b", 2*soon)
+		s.run(soon)
+		cut.heal()
+		s.until("it is revoked", 3*soon, func() bool { return s.record("b/1").Standing(id) == ledger.Banned })
+	})
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// A revocation of all a user's tokens names those that it finds. A site that is silent may have more, and no date can say whether
+// they came first. So it is owed a sweep, and on hearing of that it revokes by name each token that it cannot prove to be younger.
+
+// A Sweep asks a site to revoke the tokens that it knows a user to have had when the order was given.
+type Sweep struct {
+	ID   uint64 // random, and never zero
+	User string
+	Age  time.Duration // that the order has at least, by its tellers' monotonic clocks
+}
+
+// Departed is who could use a desktop when it last left the site. Its next site may have heard of a sweep before it came.
+type Departed struct {
+	User   string
+	Tokens []pki.TokenID
+}
+
+func (a *Access) unrevoked() (ids []pki.TokenID) {
+	for _, token := range a.Tokens {
+		if !token.Revoked {
+			ids = append(ids, token.ID)
+		}
+	}
+	return ids
+}
+
+// Sweepable returns the user's tokens that are not known to be revoked, on desktops that are here, are arriving or have left.
+func (s *State) Sweepable(user string) (ids []pki.TokenID) {
+	for _, d := range s.Desktops {
+		if d.User == user {
+			ids = append(ids, d.unrevoked()...)
+		}
+		if a := d.Attempt; a.Inbound() && a.History.User == user {
+			ids = append(ids, a.History.unrevoked()...)
+		}
+		if d.Departed.User == user {
+			ids = append(ids, d.Departed.Tokens...)
+		}
+	}
+	slices.SortFunc(ids, compareTokens)
+	return slices.DeleteFunc(slices.Compact(ids), func(id pki.TokenID) bool { return s.Revoked.Tokens[id] })
+}
+
+// HasSwept reports whether the site has acted on the sweep, or answered its order.
+func (s *State) HasSwept(sweep Sweep) bool {
+	_, ok := s.Revoked.Swept[sweep.ID]
+	return ok
+}
+
+// JustIssued returns the tokens that the latest entry issued.
+func (s *State) JustIssued() []pki.TokenID { return s.justIssued }
+
+func (t *txn) noteSweep(sweep Sweep) {
+	if !t.HasSwept(sweep) {
+		t.Revoked.Swept = with(t.Revoked.Swept, sweep.ID, t.now)
+		for site := range t.LostSites {
+			t.noteUnswept(site, sweep)
+		}
+	}
+}
+
+// forgiveDebts stops telling a lost site of revocations, and remembers whose tokens it never swept.
+func (t *txn) forgiveDebts(lost cluster.Site) {
+	for _, r := range t.Revoked.Owed[lost] {
+		if r.Sweep.ID != 0 {
+			t.noteUnswept(lost, r.Sweep)
+		}
+	}
+	delete(t.Revoked.Owed, lost)
+}
+
+func (t *txn) noteUnswept(lost cluster.Site, sweep Sweep) {
+	t.Revoked.Unswept = with(t.Revoked.Unswept, unsweptKey(lost, sweep.User), t.now)
+}
+
+func unsweptKey(site cluster.Site, user string) string { return string(site) + " " + user }
+
+// forgetSweeps drops the sweeps whose tokens are long expired.
+func (t *txn) forgetSweeps() {
+	maps.DeleteFunc(t.Revoked.Swept, func(_ uint64, at time.Time) bool { return Revocation{Before: at}.spent(t.now) })
+	maps.DeleteFunc(t.Revoked.Unswept, func(_ string, at time.Time) bool { return Revocation{Before: at}.spent(t.now) })
+}
+
+// followTokens keeps the tokens of a desktop that leaves, and sweeps those of one that is recovered, on its lost site's behalf.
+func (t *txn) followTokens(old, d *Desktop) {
+	switch was, is := old.Presence == Resident, d.Presence == Resident; {
+	case !t.Guarded() || was == is:
+	case was && d.Presence == Away && len(old.unrevoked()) > 0:
+		d.Departed = Departed{old.User, old.unrevoked()}
+	case is:
+		d.Departed = Departed{}
+		if _, unswept := t.Revoked.Unswept[unsweptKey(old.Site, d.User)]; unswept && old.Recovery != nil {
+			for i := range d.Tokens {
+				d.Tokens[i].Revoked = true
+			}
+		}
+	}
+}
+
+// with sets a key in a map that may be nil.
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
+	if m == nil {
+		m = map[K]V{}
+	}
+	m[key] = value
+	return m
+}

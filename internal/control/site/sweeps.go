@@ -1,0 +1,81 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// tokenAges orders tokens and sweeps as leases are judged: by how much time has passed on each node, and never by the date.
+// A daemon that restarts forgets them, and so may end a token that it could have spared, but never the reverse.
+type tokenAges struct {
+	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue
+	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
+	pruneAt     int                        // the size of issuedAfter
+}
+
+func newAges() tokenAges {
+	return tokenAges{issuedAfter: map[pki.TokenID]clock.Time{}, owedSince: map[uint64]clock.Time{}}
+}
+
+// freshness returns a time since which the node's ledger has missed nothing.
+func (a *Agent) freshness() clock.Time { return a.lease.Add(-consensus.Lease) }
+
+// noteAges follows the ledger.
+func (a *Agent) noteAges() {
+	g := &a.tokenAges
+	for _, id := range a.ledger.JustIssued() {
+		if _, known := g.issuedAfter[id]; !known && a.lease != 0 {
+			g.issuedAfter[id] = a.freshness()
+		}
+	}
+	if len(g.issuedAfter) > g.pruneAt {
+		maps.DeleteFunc(g.issuedAfter, func(id pki.TokenID, _ clock.Time) bool { return id.Expired(a.cfg.Loop.Wall()) })
+		g.pruneAt = 2 * len(g.issuedAfter)
+	}
+	if len(a.ledger.Revoked.Owed) == 0 {
+		clear(g.owedSince)
+	}
+}
+
+// withAges returns a copy of owed revocations, in which sweeps are as much older as this node can vouch for.
+func (a *Agent) withAges(owed []ledger.Revocation) []ledger.Revocation {
+	owed = slices.Clone(owed)
+	for i, r := range owed {
+		if r.Sweep.ID == 0 {
+			continue
+		}
+		if _, known := a.tokenAges.owedSince[r.Sweep.ID]; !known {
+			a.tokenAges.owedSince[r.Sweep.ID] = a.now()
+		}
+		owed[i].Sweep.Age += a.now().Sub(a.tokenAges.owedSince[r.Sweep.ID])
+	}
+	return owed
+}
+
+// sweptTokens returns revocations of the tokens that the new sweeps among the news end. It fails while the ledger may lack one of those.
+func (a *Agent) sweptTokens(news []ledger.Revocation) (ended []ledger.Revocation, ok bool) {
+	for _, r := range news {
+		if r.Sweep.ID == 0 || !a.ledger.Guarded() || a.ledger.HasSwept(r.Sweep) {
+			continue
+		}
+		given := a.now().Add(-atLeast(r.Sweep.Age))
+		if a.freshness() < given {
+			return nil, false
+		}
+		for _, id := range a.ledger.Sweepable(r.Sweep.User) {
+			if after, known := a.tokenAges.issuedAfter[id]; !known || after < given {
+				ended = append(ended, ledger.Revocation{Token: id})
+			}
+		}
+	}
+	return ended, true
+}
+
+// atLeast allows for the rate of another node's clock, as L2 does.
+func atLeast(theirs time.Duration) time.Duration { return max(theirs, 0) / 21 * 20 }
