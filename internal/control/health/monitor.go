@@ -113,17 +113,20 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 // Doubt says that an attempt failed in which the node was a replica. If it is any worse than its partners, it is the likely cause.
 func (m *Monitor) Doubt() { m.judge.doubted = m.cfg.Loop.Now().Add(doubtFor) }
 
-// DisksAreOut reports whether half of the partners say that their disks hang or fail. It needs no ledger, which is on those disks.
+// DisksAreOut reports whether half of the partners say that their disks hang or fail, or have fallen silent while another speaks.
+// It needs no ledger, which is on those disks.
 func (m *Monitor) DisksAreOut() bool {
-	var heard, out int
+	var heard, silent, out int
 	for _, p := range m.paths {
 		if p.current(m.cfg.Loop.Now()) {
 			if heard++; p.vitals.Failing || p.vitals.Sync >= hungSync {
 				out++
 			}
+		} else {
+			silent++
 		}
 	}
-	return out > 0 && 2*out >= heard
+	return heard > 0 && 2*(out+silent) >= heard+silent
 }
 
 func (m *Monitor) tick() {

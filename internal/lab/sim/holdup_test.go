@@ -272,3 +272,26 @@ func TestSpillsTakeWhatTheyAreCountedAs(t *testing.T) {
 		next[replica.Probe](s)
 	})
 }
+
+// No failover can be recorded meanwhile, so one that was asked for would come just as the fault ends.
+func TestAHostWhoseDiskIsOutWhileAPeerIsDownKeepsItsDesktop(t *testing.T) {
+	for name, begin := range map[string]func(*node) *fault{
+		"a hang": func(n *node) *fault { return n.slowDisk(never) },
+		"errors": func(n *node) *fault { return n.failSyncs(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, smallSpills, *plays, func(s stage) {
+				s.stormy = true
+				s.node("a/3").crashDaemon()
+				own := begin(s.node("a/1"))
+				ended := s.node("a/1").daemon.agent.Replica(s.d.name).Reading()
+				s.run(2 * s.failoverAfter)
+				own.heal()
+				ended()
+				s.run(soon)
+				s.rest()
+				s.neverRebooted()
+			})
+		})
+	}
+}
