@@ -15,6 +15,9 @@ For the ledger, the same proof is a heartbeat that commits more than the log has
 
 Only the part that went back pays. An old ledger takes a census and reboots nobody, and an old replica is unlisted but kept, so a site whose folders were all put back still has its disks.
 
-**Cost.** One write of 60 bytes to a file in memory for each sync at each replica, and one more for each write at the host. One more open file for each replica. A restarted host asks its peers before it writes, which takes a round trip, or 1 s if one is silent.
+A peer may be silent, so a mark also has an imprint: the inode and time of birth of its own file, and the date of the write. A restore makes another file, or gives this one a later time of change, and no program can set either.
+That proves only that the file was touched, as `chown -R` does too. So such a mark reboots nobody, and its node hears from all the others instead.
 
-**What is left.** If `run_dir` goes back too, and the only peer with the later writes stays silent for that second, the host goes on from its old disk. A ledger that goes back with its mark may vote before a leader has reached it. Each takes two faults.
+**Cost.** One write of 76 bytes to a file in memory for each sync at each replica, and one more for each write at the host. One more open file for each replica. A restarted host asks its peers before it writes, which takes a round trip, or 1 s if one is silent.
+
+**What is left.** A node that is a virtual machine can be put back with its memory, kernel and all. Nothing on it can show that, so only a peer that answers does.

@@ -1,11 +1,13 @@
-# A folder that nothing needs can stay on a node
+# A folder that nothing needed could stay on a node
 
 **Found by** the simulation, at seeds 703212, 703372, 704238 and 707318 of a run of 20,000 from 700000.
 
-**How it shows.** Thirty seconds after the last fault, a node still has the folder of a desktop of which it is no replica. It takes disk, and may hold a user's old data. No copy is lost.
+**How it showed.** Thirty seconds after the last fault, a node still had the folder of a desktop of which it was no replica. It took disk, and could hold a user's old checkpoint.
 
-**Cause.** Only seed 703372 was read. A standby's replica is found damaged as its daemon starts, and the site gives the standby up 13 ms later. Why the folder is then neither removed nor set aside was not traced.
+**Cause.** A damaged standby's replica is closed while it is emptied. If the ledger gave the standby up in that time, the node then had no replica to close, and only closing one removed a folder. A replica that is closed because its disk has grown had the same gap.
 
-**Status** open, and no fix was tried. By the code, the daemon's next start sweeps it.
+**Fix.** Both end in one function, which removes the folder or sets it aside if the ledger no longer wants it. All four seeds passed with it.
 
-**Test.** `TestADamagedReplicaOfAStandbyThatIsGivenUpIsRemoved`. It plays that seed, so a change to the simulation's draws can hide the bug without mending it.
+**Cost.** None.
+
+**Test.** `TestADamagedReplicaOfAStandbyThatIsGivenUpIsRemoved`, now a script in place of a seed.

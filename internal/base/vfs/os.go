@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -108,14 +109,30 @@ func (f osFile) At(path string) (bool, error) {
 	return err == nil && os.SameFile(own, named), err
 }
 
-func (f osFile) Sync() error {
+// Identity numbers a file by its time of birth too, since a new file often gets an old one's inode.
+func (f osFile) Identity() (Identity, error) {
+	var stat unix.Statx_t
+	err := f.control("statx", func(fd int) error {
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME|unix.STATX_MTIME, &stat)
+	})
+	date := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
+	id := Identity{Number: stat.Ino, Changed: date(stat.Ctime)}
+	if born := date(stat.Btime); stat.Mask&unix.STATX_BTIME != 0 {
+		id.Number, id.Backdated = id.Number+uint64(born.UnixNano()), date(stat.Mtime).Before(born)
+	}
+	return id, err
+}
+
+func (f osFile) Sync() error { return f.control("fdatasync", unix.Fdatasync) }
+
+func (f osFile) control(op string, call func(fd int) error) error {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var synced error
-	if err := cmp.Or(conn.Control(func(fd uintptr) { synced = unix.Fdatasync(int(fd)) }), synced); err != nil { // the file may be closed meanwhile
-		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	var called error
+	if err := cmp.Or(conn.Control(func(fd uintptr) { called = call(int(fd)) }), called); err != nil { // the file may be closed meanwhile
+		return &os.PathError{Op: op, Path: f.Name(), Err: err}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"time"
 )
 
 // An FS is a tree of files. A change to a folder's entries may be undone by a
@@ -41,9 +42,20 @@ type File interface {
 	Size() (int64, error)
 	// At reports whether path names this very file, which it does not once that has been removed or replaced.
 	At(path string) (bool, error)
+	// Identity returns what a copy of the file cannot have in common with it.
+	Identity() (Identity, error)
 	// Sync makes the content and size durable. If it fails, the writes before it
 	// may stay readable and yet never reach the disk, even if a later Sync succeeds.
 	Sync() error
+}
+
+// An Identity is what the kernel alone keeps of a file. It outlives a reboot and a snapshot of the whole disk, and no program can set it.
+type Identity struct {
+	Number  uint64    // which a copy does not share
+	Changed time.Time // when the file was last written to, linked or given away; zero if that is not known
+
+	// Backdated means that its content claims to be older than the file, as after a copy that keeps dates.
+	Backdated bool
 }
 
 // WriteFile replaces the file at path, atomically and durably. After an error or

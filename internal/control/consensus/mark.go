@@ -24,14 +24,14 @@ func (s *storage) reach() reach {
 	return reachOf(hard, term, index)
 }
 
-// wentBack opens the mark, and reports whether the log that has just been read is behind it.
+// wentBack opens the mark, and reports whether the log that has just been read is behind it, or may be.
 func (s *storage) wentBack() bool {
 	now, words := s.reach(), []uint64(nil)
 	s.mark, words = mark.Open(s.cfg.MarkFS, s.cfg.MarkPath, len(now))
-	if slices.Compare(now[:], words) >= 0 {
+	if slices.Compare(now[:], words) >= 0 && !s.mark.Copied() {
 		return false
 	}
-	s.cfg.Log.Error("the ledger's file has gone back, so this node catches up before it votes")
+	s.cfg.Log.Error("the ledger's file or its mark has gone back, so this node catches up before it votes")
 	return true
 }
 

@@ -13,12 +13,12 @@ import (
 )
 
 // A copy that has gone back must not stay listed (D8). Its own mark shows that, unless the mark has gone back with it.
-// The peers show that, since they then have writes that the mark knows nothing of.
+// The peers show that, since they then have writes that the mark knows nothing of. If the mark is a copy, all must be heard.
 
 const (
 	askRepeat = 100 * time.Millisecond
 
-	// askFor is how long a host's new daemon waits for a peer that is up to say where it stands.
+	// askFor is how long a host's new daemon waits for a peer that is up to say where it stands, if it has its own mark.
 	askFor = time.Second
 )
 
@@ -59,6 +59,8 @@ type doubt struct {
 	own    store.Term     // the last in which it wrote
 	tenure Tenure
 
+	unmarked bool // the mark was a copy, or had been removed, so it vouches for nothing
+
 	began, asked clock.Time
 	told         []cluster.Node
 }
@@ -79,22 +81,42 @@ func (d *doubt) refutedBy(p store.Position) bool {
 // checkMark follows the first opening of the store.
 func (r *Replica) checkMark() {
 	m, words := mark.Open(r.cfg.Spills.FS, r.cfg.MarkPath, reachWords)
-	if r.mark = m; words == nil {
+	r.mark = m
+	at := r.stamp.Position
+	if words == nil {
+		if r.cfg.Marked {
+			r.doubt = &doubt{last: at, unmarked: true}
+		}
 		return
 	}
-	was, at := reachOf(words), r.stamp.Position
+	was := reachOf(words)
 	last := slices.MaxFunc([]store.Position{was.held, was.issued}, store.Position.Compare)
 	switch {
 	case at.Compare(was.held) < 0 || r.stamp.Opened < was.opened:
 		r.wentBack("its files are older than they were")
-	case at.Term.Compare(last.Term) <= 0: // or else a release that sets no marks has run since
-		r.issued, r.doubt = was.issued, &doubt{last: last, own: was.issued.Term}
+	case at.Term.Compare(last.Term) <= 0:
+		r.issued, r.doubt = was.issued, &doubt{last: last, own: was.issued.Term, unmarked: m.Copied()}
+	case m.Copied(): // or else a release that sets no marks has run since
+		r.doubt = &doubt{last: at, unmarked: true}
 	}
+}
+
+// Unmarked reports whether nothing but the word of all its peers could show that the replica has not gone back.
+func (r *Replica) Unmarked() bool { return r.doubt != nil && r.doubt.unmarked }
+
+// Disown has an Unmarked replica unlisted, since only a host's can hear its peers.
+func (r *Replica) Disown() {
+	r.wentBack("its mark in run_dir has been copied, changed or removed, so nothing shows that it has not")
+}
+
+// Awaited returns those of the given peers that have yet to say where they stand.
+func (r *Replica) Awaited(peers []cluster.Node) []cluster.Node {
+	return slices.DeleteFunc(peers, func(n cluster.Node) bool { return r.doubt == nil || slices.Contains(r.doubt.told, n) })
 }
 
 // setMark comes before anything is acknowledged, and before a write is sent.
 func (r *Replica) setMark() {
-	if !r.behind && r.closing == nil {
+	if !r.behind && !r.Unmarked() && r.closing == nil {
 		r.mark.Set(reach{r.Held(), r.stamp.Opened, r.issued}.words()...)
 	}
 }
@@ -129,8 +151,7 @@ func (r *Replica) Vouched(t Tenure, peers []cluster.Node) bool {
 	if d.tenure = t; d.began == 0 {
 		d.began = now
 	}
-	peers = slices.DeleteFunc(peers, func(n cluster.Node) bool { return slices.Contains(d.told, n) })
-	if len(peers) == 0 || now.Sub(d.began) >= askFor {
+	if peers = r.Awaited(peers); len(peers) == 0 || !d.unmarked && now.Sub(d.began) >= askFor {
 		return true
 	}
 	if d.asked == 0 {

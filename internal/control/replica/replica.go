@@ -58,6 +58,9 @@ type Config struct {
 	// Hosted means that this node runs the desktop, and that no cutover needs to know what the replica has synced.
 	Hosted bool
 
+	// Marked means that an earlier daemon has left a mark, so that one which is missing has been removed.
+	Marked bool
+
 	// Room is the space that compaction may use. Resident reports whether the disk is no standby's, which may have a checkpoint.
 	Room     *store.Room
 	Resident func() bool

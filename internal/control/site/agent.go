@@ -130,6 +130,7 @@ type Agent struct {
 	asides          *asides
 	met             map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
 	unlabelled      []Label                         // the first is being written
+	inherits        bool                            // it is joining after a daemon of this incarnation that kept marks
 	swept           bool                            // every folder that the daemon found is in use, or on its way out
 	loans           loans
 	vitals          *vitals
@@ -403,6 +404,7 @@ func (a *Agent) changed(names []string) {
 		a.runTask(name)
 		a.cfg.Changed(record)
 	}
+	a.inherits = false
 	a.nameSync.follow()
 	a.muster.follow()
 	a.orderRunner.follow()
@@ -441,6 +443,7 @@ func (a *Agent) leased(until clock.Time) {
 	}
 	a.lease = until
 	if a.joined == 0 {
+		a.inherits = a.cfg.Intact && a.ledger.Guarded()
 		a.ledger.Join(slices.Collect(maps.Values(a.met))...)
 		return
 	}

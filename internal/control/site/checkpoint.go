@@ -115,12 +115,12 @@ func (k *checkpoints) want(c ledger.Checkpoint) {
 	k.wanted = &c
 }
 
-// noteDeparture makes a checkpoint of the disk that a desktop leaves behind. The record has just replaced was.
+// noteDeparture makes a checkpoint of the disk that a desktop leaves behind, unless it has been unlisted since the pause. The record has just replaced was.
 func (d *desktop) noteDeparture(was *ledger.Desktop) {
 	k, rec := &d.checkpoints, d.record
 	switch a := rec.Attempt; {
 	case a == nil && !k.leaving.IsZero():
-		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && d.replica != nil && d.replica.Usable() {
+		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && d.replica != nil && d.replica.Usable() && slices.Contains(was.Replicas, d.cfg.Self) {
 			d.spreadCheckpoint(was.Checkpoint(d.replica.Tree().Root(), k.leaving))
 		}
 		k.leaving = time.Time{}
@@ -311,7 +311,7 @@ func (d *desktop) spoiltStandby() bool {
 
 // emptyStandby wipes the replica (D5), and keeps the checkpoint unless that shares the damage.
 func (d *desktop) emptyStandby() {
-	r, dir, keptDir := d.replica, d.Dir(d.name, d.replicaID), d.keptDir()
+	r, id, dir, keptDir := d.replica, d.replicaID, d.Dir(d.name, d.replicaID), d.keptDir()
 	var open func() (*store.Store, error)
 	if d.checkpoints.kept != nil {
 		open = d.snapshotOpener()
@@ -336,8 +336,7 @@ func (d *desktop) emptyStandby() {
 				d.cfg.Loop.After(retryRemoval, try)
 				return
 			}
-			delete(d.removing, dir)
-			d.desktop(d.name).reconcile()
+			d.reopen(d.name, id)
 		})
 	}
 	r.Close(try)

@@ -77,6 +77,7 @@ func (d *desktop) reconcile() {
 	for d.reconciling = true; d.again; {
 		was := d.record
 		d.again, d.record = false, d.ledger.Desktop(d.name)
+		d.syncMark()
 		d.noteDeparture(was)
 		d.syncDeparture()
 		d.syncArrival()
@@ -163,11 +164,20 @@ func (d *desktop) syncReplica() {
 	case d.diskBytes != rec.Spec.DiskBytes && d.retiring == nil: // it has grown, and is opened again
 		r, dir := d.replica, d.Dir(d.name, d.replicaID)
 		d.replica, d.removing[dir] = nil, true
-		r.Close(func() {
-			delete(d.removing, dir)
-			d.desktop(d.name).reconcile()
-		})
+		id := d.replicaID
+		r.Close(func() { d.reopen(d.name, id) })
 	}
+}
+
+// reopen follows work on a folder whose replica was closed for it. The ledger may have given the copy up meanwhile.
+func (a *Agent) reopen(name, id string) {
+	rec, dir := a.ledger.Desktop(name), a.Dir(name, id)
+	if rec.Spec.ID != id || !slices.Contains(rec.Copies(), a.cfg.Self.Node) {
+		a.remove(rec, dir, a.ledger.Doubts(a.cfg.Self.Node, name, id))
+		return
+	}
+	delete(a.removing, dir)
+	a.desktop(name).reconcile()
 }
 
 func (d *desktop) openReplica() {
@@ -178,6 +188,7 @@ func (d *desktop) openReplica() {
 		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)), MarkPath: d.markPath(d.Dir(d.name, d.replicaID)),
 		Unlist: func(done func(error)) { d.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
 		Hosted:  d.record.HostedBy(d.cfg.Self) && d.record.Attempt == nil,
+		Marked:  d.marked(),
 		Excuses: func() bool { return d.ledger.Guarded() && !d.othersLive() },
 		Room:    &d.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
 		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },

@@ -47,6 +47,8 @@ func (d *desktop) waitsFor() string {
 		return "room on the disks of its replicas"
 	case d.ownDiskFails():
 		return "the disk of " + string(self)
+	case d.replica != nil && d.replica.Unmarked():
+		return fmt.Sprintf("word from %v, which may have later writes, since the run_dir of %s has been restored or changed", d.replica.Awaited(d.witnesses()), self)
 	case w == nil || w.Waiting() < time.Second:
 		return ""
 	}

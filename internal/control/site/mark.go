@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // ledgerMark is no desktop's folder, since those have a dot.
@@ -27,10 +28,28 @@ func (d *desktop) fitToHost() bool {
 		d.propose(ledger.Unlist{Name: d.name})
 		return false
 	}
-	peers := slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool {
-		return n == d.cfg.Self.Node || d.ledger.Nodes[n].Health >= ledger.Gone
+	return d.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.joined}, d.witnesses())
+}
+
+// witnesses returns the peers that a host's new daemon asks where they stand.
+func (d *desktop) witnesses() []cluster.Node {
+	return slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool {
+		health := d.ledger.Nodes[n].Health
+		return n == d.cfg.Self.Node || health == ledger.Lost || health >= ledger.Gone && !d.replica.Unmarked()
 	})
-	return d.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.joined}, peers)
+}
+
+// syncMark keeps a replica that cannot vouch for itself from answering a failover or a cutover's poll as a listed one.
+func (d *desktop) syncMark() {
+	if d.replica != nil && d.replica.Unmarked() && (!d.record.HostedBy(d.cfg.Self) || d.record.Attempt != nil) {
+		d.replica.Disown()
+	}
+}
+
+// marked reports whether an earlier daemon must have left a mark of the replica, which this one is opening as it joins.
+func (d *desktop) marked() bool {
+	rec, self := d.record, d.cfg.Self
+	return d.inherits && (slices.Contains(rec.Replicas, self) && rec.Floor != store.Position{} || rec.Attempt.Inbound() && slices.Contains(rec.Attempt.Replicas, self))
 }
 
 // dispensable reports whether the site has given up on this node's disk, and the desktop does well without it. That the

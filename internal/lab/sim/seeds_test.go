@@ -9,14 +9,11 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var (
@@ -67,12 +64,4 @@ func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestADamagedReplicaOfAStandbyThatIsGivenUpIsRemoved(t *testing.T) {
-	err := Run(703372, io.Discard)
-	if err != nil && !strings.Contains(err.Error(), "a/3 has the folders [ann.c], and needs []") {
-		t.Fatal(err)
-	}
-	openbug.Shows(t, "damaged-standby-folder-stays", func(t openbug.T) { require.NoError(t, err) })
 }

@@ -1,10 +1,10 @@
 // Package mark keeps a few numbers that say how far a file on disk has come, where they outlive the daemon and not the machine.
 // A daemon that finds the file behind its mark knows that it has been put back to an older state.
 //
-//	mark | word | word | ... | CRC-32C of the words |
-//	        8      8                  4
+//	mark | word | word | ... | imprint | CRC-32C of all that |
+//	        8      8             16              4
 //
-// A mark is either what was last set, or missing. It is never older.
+// A mark is what was last set, or missing, or shows by its imprint that it has been copied back.
 package mark
 
 import (
@@ -12,33 +12,48 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-const wordSize, checksumSize = 8, 4
+const (
+	wordSize, checksumSize = 8, 4
+
+	// slack is the longest from taking a mark's imprint to writing it.
+	slack = 50 * time.Millisecond
+	tries = 3
+)
 
 // A Mark is for one goroutine at a time. Its file must be in memory, so that no call waits.
 type Mark struct {
 	fs    vfs.FS
 	path  string
 	file  vfs.File // nil until it is set
+	id    vfs.Identity
 	words []uint64
+
+	copied bool
 }
 
 // Open returns the mark at a path, and its words if it has that many.
 func Open(fs vfs.FS, path string, count int) (m *Mark, words []uint64) {
 	data, _ := vfs.ReadFile(fs, path) // one that cannot be read is missing
-	return &Mark{fs: fs, path: path}, decode(data, count)
+	m, words = &Mark{fs: fs, path: path}, decode(data, count)
+	m.copied = words != nil && !ReadImprint(data[count*wordSize:]).Fits(fs, path, slack)
+	return m, words
 }
 
+// Copied reports whether the file was not as a daemon had left it, so that its words may be earlier ones.
+func (m *Mark) Copied() bool { return m.copied }
+
 func decode(data []byte, count int) (words []uint64) {
-	end := count * wordSize
+	end := count*wordSize + ImprintSize
 	if len(data) != end+checksumSize || binary.LittleEndian.Uint32(data[end:]) != record.Checksum(data[:end]) {
 		return nil
 	}
-	for word := range slices.Chunk(data[:end], wordSize) {
+	for word := range slices.Chunk(data[:end-ImprintSize], wordSize) {
 		words = append(words, binary.LittleEndian.Uint64(word))
 	}
 	return words
@@ -59,13 +74,22 @@ func (m *Mark) write() (err error) {
 		if m.file, err = m.open(); err != nil {
 			return err
 		}
+		if m.id, err = m.file.Identity(); err != nil {
+			return err
+		}
 	}
-	data := make([]byte, 0, len(m.words)*wordSize+checksumSize)
+	data := make([]byte, 0, len(m.words)*wordSize+ImprintSize+checksumSize)
 	for _, word := range m.words {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
-	_, err = m.file.WriteAt(binary.LittleEndian.AppendUint32(data, record.Checksum(data)), 0)
-	return err
+	for try := 1; ; try++ {
+		imprint := NewImprint(m.id)
+		all := imprint.Append(data)
+		_, err = m.file.WriteAt(binary.LittleEndian.AppendUint32(all, record.Checksum(all)), 0)
+		if err != nil || time.Since(imprint.At) < slack || try == tries { // or else the daemon has stood still in between
+			return err
+		}
+	}
 }
 
 // open does not empty a mark, which a crash would then leave missing.

@@ -1,11 +1,15 @@
 package mark
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 )
 
@@ -33,9 +37,41 @@ func TestAMarkIsWhatWasLastSetOrMissing(t *testing.T) {
 	require.Nil(t, found())
 }
 
+func TestAMarkThatIsCopiedBackSaysSo(t *testing.T) {
+	for name, restore := range map[string]func(path string, old []byte) error{
+		"as a new file": func(path string, old []byte) error { return vfs.WriteFile(vfs.OS, path, old) },
+		"in place": func(path string, old []byte) error {
+			time.Sleep(3 * slack)
+			return os.WriteFile(path, old, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "a")
+			m, _ := Open(vfs.OS, path, 1)
+			m.Set(1)
+			old, err := os.ReadFile(path)
+			require.NoError(t, err)
+			m.Set(2)
+			require.NoError(t, m.Close())
+			m, _ = Open(vfs.OS, path, 1)
+			require.False(t, m.Copied())
+
+			require.NoError(t, restore(path, old))
+			m, words := Open(vfs.OS, path, 1)
+			require.Equal(t, []uint64{1}, words)
+			require.True(t, m.Copied())
+
+			m.Set(1)
+			require.NoError(t, m.Close())
+			m, _ = Open(vfs.OS, path, 1)
+			require.False(t, m.Copied())
+		})
+	}
+}
+
 func FuzzDecode(f *testing.F) {
-	f.Add(make([]byte, checksumSize), uint8(0))
-	f.Add(make([]byte, wordSize+checksumSize), uint8(1))
+	f.Add(make([]byte, ImprintSize+checksumSize), uint8(0))
+	f.Add(make([]byte, wordSize+ImprintSize+checksumSize), uint8(1))
 	f.Fuzz(func(t *testing.T, data []byte, count uint8) {
 		if words := decode(data, int(count)); words != nil {
 			require.Len(t, words, int(count))

@@ -95,11 +95,24 @@ func (n *inode) crash(survives func() bool) {
 	}
 }
 
-// Clone returns an independent copy, with the same changes pending and no hook.
-func (m *FS) Clone() *FS {
+// Clone returns an independent copy, with the same changes pending and no hook. Its files have identities of their own.
+func (m *FS) Clone() *FS { return m.clone(copies{}) }
+
+// Snapshot is Clone beneath the file system, so that its files keep their identities.
+func (m *FS) Snapshot() *FS {
+	c := copies{}
+	clone := m.clone(c)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := copies{}
+	for original, copied := range c {
+		copied.number = original.number
+	}
+	return clone
+}
+
+func (m *FS) clone(c copies) *FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	clone := &FS{root: c.of(m.root), pending: slices.Clone(m.pending)}
 	for i := range clone.pending {
 		mv := &clone.pending[i]

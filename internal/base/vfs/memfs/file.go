@@ -4,7 +4,10 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
 // A change is a write of data at offset or, with resize, a new size of offset.
@@ -118,6 +121,19 @@ func (f *file) At(path string) (same bool, err error) {
 	})
 	return same, err
 }
+
+func (f *file) Identity() (id vfs.Identity, err error) {
+	err = f.do(OpSize, func(bool) error {
+		if f.inode.number == 0 {
+			f.inode.number = numbers.Add(1)
+		}
+		id.Number = f.inode.number
+		return nil
+	})
+	return id, err
+}
+
+var numbers atomic.Uint64
 
 func (f *file) Sync() error {
 	return f.do(OpSync, func(failed bool) error {

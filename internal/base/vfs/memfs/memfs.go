@@ -33,6 +33,7 @@ type inode struct {
 
 	data, syncedData []byte
 	pending          []change // oldest first
+	number           uint64   // zero until it is asked for
 }
 
 // A place is a name in a folder. The zero place is nowhere.

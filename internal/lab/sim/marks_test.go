@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+)
+
+// restoresOfMarks are what may become of a node's run_dir when its data folder is put back.
+var restoresOfMarks = map[string]func(old *memfs.FS) *memfs.FS{
+	"copied back": func(old *memfs.FS) *memfs.FS { return old },
+	"removed":     func(*memfs.FS) *memfs.FS { return memfs.New() },
+}
+
+// goesBackUnseen has writes acknowledged that one peer misses, and then puts a node's replica back together with its marks.
+func (s stage) goesBackUnseen(name, lagging cluster.Node, marks func(*memfs.FS) *memfs.FS) (down *fault) {
+	s.stormy, s.d.idle = true, true
+	s.run(time.Second)
+	n := s.node(name)
+	old, ram := n.backup(), n.ram.Clone()
+	lose[replica.Append](s, to(string(lagging)))
+	s.d.idle = false
+	s.keepsWriting(soon)
+	s.d.idle = true
+	s.run(time.Second)
+	down = n.putBack(old, desktopsDir)
+	n.ram, s.net.taps = marks(ram), nil
+	return down
+}
+
+func TestAHostPutBackWithItsMarksLosesNoWriteWhileItsCurrentPeerIsSilent(t *testing.T) {
+	for name, marks := range restoresOfMarks {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{5, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+				down := s.goesBackUnseen("a/1", "a/2", marks)
+				lose[replica.Told](s, from("a/3"))
+				lose[replica.Probed](s, from("a/3"))
+				down.heal()
+				s.run(soon)
+				s.node("a/3").pause()
+				s.d.idle = false
+				s.run(2 * s.failoverAfter)
+				require.Contains(s, s.d.record.HeldUp(), "word from [a/3]")
+			})
+		})
+	}
+}
+
+func TestAPeerPutBackWithItsMarksDoesNotSpeakForTheHostsWrites(t *testing.T) {
+	for name, marks := range restoresOfMarks {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s stage) {
+				down := s.goesBackUnseen("a/2", "a/3", marks)
+				lose[replica.Probe](s)
+				down.heal()
+				s.run(soon)
+				s.node("a/1").crash()
+				s.net.taps, s.d.idle = nil, false
+				s.run(2 * s.failoverAfter)
+			})
+		})
+	}
+}
+
+func TestALedgerThatIsPutBackWithItsMarkDoesNotVoteBeforeItHasCaughtUp(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		n := s.node("a/2")
+		old, ram := n.backup(), n.ram.Clone()
+		s.node("a/3").crashDaemon()
+		s.run(soon)
+		s.command("a", ledger.Barrier{}) // which a/3 lacks
+		s.node("a/1").crashDaemon()
+		down := n.putBack(old, ledgerFile)
+		n.ram = ram
+		down.heal()
+		s.node("a/3").startDaemon()
+		s.run(soon)
+		require.False(s, n.serving())
+	})
+}
+
+func TestMarksThatAreOnlyCopiedRebootNobody(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		for _, n := range s.site("a") {
+			n.crashDaemon()
+			n.ram = n.ram.Clone()
+		}
+		s.rest()
+		s.keepsWriting(time.Second)
+		s.neverRebooted()
+	})
+}
