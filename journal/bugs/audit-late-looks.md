@@ -1,13 +1,15 @@
-# The audit took its own late looks for freezes and for two owners
+# The audit took a standby for a second owner, and a late look for a freeze
 
 **Found by** a tester.
 
-**How it showed.** On a starved machine it reported a stop of 1.1 s in which the desktop had answered six requests, and standbys that "worked" while their last pages were being filled.
+**How it showed.** On a starved machine it reported two owners for 65 to 240 ms, and stops of about a second in which the desktop had answered requests.
 
-**Cause.** The two rules that go by a process's work assumed a look every 25 ms. Looks were up to half a second apart.
+**Cause.** A process counted as working if it used the processor while its memory changed. A standby does both, since its daemon wakes it and fills it. In one record 436 of 907 new hosts "worked" before they were allowed to run, and late looks stretched that past the limit.
+And the work of a new process counted only from the first look at it, so the time since the look before was a gap.
 
-**Fix.** The watcher records each time that two looks are over 75 ms apart. Those two rules leave such times out, and keep their limits. The report counts them.
+**Fix.** A process works only once its own page tables have some of its memory, which a daemon's writes do not give it. After that change none of 868 new hosts worked early, at loads of up to 200 on 32 cores. The first look at a process covers the time since the look before, as every other does.
+The first attempt left out the times at which looks were over 75 ms apart. That blinded both rules, and a fourth report still came. The second took a guest's timer of one second for the cause, which one wake-up a second cannot be.
 
-**Cost.** In such a time only the control pages, the counter and the users' waits judge freezes and ownership.
+**Cost.** None. No time is left out, and the limits are those of cf2d4c0.
 
-**Test.** Five rows in the table of `tools/audit/check/check_test.go`.
+**Test.** `TestAStandbyWorksOnlyOnceItWritesItsMemoryItself` and `TestWorkAtTheFirstLookAtAProcessCountsFromTheLookBefore` in `tools/audit/watch`.

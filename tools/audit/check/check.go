@@ -63,7 +63,6 @@ func Judge(h *history.History) *Verdict {
 			Accesses:  filter(h.Accesses, func(r history.Access) bool { return r.Desktop == d.Name && r.From < end }),
 			Stops:     filter(h.Stops, func(r history.Stop) bool { return r.Desktop == d.Name && r.From < end }),
 			Doubles:   filter(h.Doubles, func(r history.Double) bool { return r.Desktop == d.Name }),
-			Lapses:    filter(h.Lapses, func(r history.Lapse) bool { return r.Desktop == d.Name }),
 			Runs:      filter(h.Runs, func(r history.Run) bool { return r.Desktop == d.Name && r.Length() >= leastRun && r.From < end }),
 		}}
 		t.judge()

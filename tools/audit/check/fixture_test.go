@@ -107,10 +107,6 @@ func (r *record) freeze(until time.Duration) {
 	r.stall(10_000, until)
 }
 
-func (r *record) lapse(from, to time.Duration) {
-	r.Lapses = append(r.Lapses, history.Lapse{Span: span(from, to), Desktop: "d"})
-}
-
 func (r *record) report(freeze time.Duration) {
 	r.move(func(m *history.Move) { m.Freeze = history.Duration(freeze * ms) })
 }

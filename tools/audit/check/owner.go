@@ -23,7 +23,7 @@ func (t *trial) oneOwner() {
 	}
 	var last history.Run // of those so far, the one that ends last
 	for _, run := range t.Runs {
-		if both := last.Sure.Common(run.Sure); t.watched(both) > leastOverlap {
+		if both := last.Sure.Common(run.Sure); both.Length() > leastOverlap {
 			t.violate(history.OneOwner, both.From, "it worked on %s and on %s for %v", last.Node, run.Node, both.Length())
 		}
 		if run.To > last.To {

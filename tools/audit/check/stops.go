@@ -19,36 +19,16 @@ func (t *trial) stops() {
 			t.violate(history.Reports, s.From, "it has no stall for its stop of %v%s", s, t.describe(s.Span))
 		}
 	}
-	var unwatched, running time.Duration
-	for _, l := range t.Lapses {
-		t.tally("lapse of the audit's looks", l.Length())
-		unwatched += l.Length()
-	}
-	for _, run := range t.Runs {
-		running += run.Length()
-	}
-	if unwatched > running/2 {
-		t.violate(history.Evidence, 0, "the looks at its work were late for %v of the %v for which it ran", unwatched, running)
-	}
 	var last history.Run
 	for _, run := range t.Runs {
 		gap := history.Span{From: last.To, To: run.From}
-		if last.Node != "" && t.watched(gap) > freezeLimit+blur && !slices.ContainsFunc(t.Stops, func(s history.Stop) bool { return s.Meets(gap) && s.Length() > freezeLimit }) {
+		if last.Node != "" && gap.Length() > freezeLimit+blur && !slices.ContainsFunc(t.Stops, func(s history.Stop) bool { return s.Meets(gap) && s.Length() > freezeLimit }) {
 			t.stop(history.Stop{Span: gap, AtMost: gap, Left: last.Node, Came: run.Node}, freezeLimit+blur)
 		}
 		if run.To > last.To {
 			last = run
 		}
 	}
-}
-
-// watched returns for how much of a span the looks at the desktop's work were on time. Control pages and users' waits judge the rest.
-func (t *trial) watched(s history.Span) time.Duration {
-	length := s.Length()
-	for _, l := range t.Lapses {
-		length -= max(s.Common(l.Span).Length(), 0)
-	}
-	return length
 }
 
 // stop holds a stop to its limit, or else to the recovery from the faults that explain it.

@@ -25,7 +25,6 @@ type History struct {
 	Stops      []Stop
 	Doubles    []Double
 	Runs       []Run
-	Lapses     []Lapse
 	Samples    []Sample
 }
 

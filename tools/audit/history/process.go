@@ -43,12 +43,6 @@ type Run struct {
 	Node    string
 }
 
-// A Lapse is a time between two looks at a desktop's work that were too far apart to tell what ran in it.
-type Lapse struct {
-	Span
-	Desktop string
-}
-
 // A Sample is what a node's daemon held at one time.
 type Sample struct {
 	At                      Instant

@@ -56,6 +56,8 @@ type Cluster struct {
 	apis    map[string]string // each node's address for clients
 	files   atomic.Int64      // counts those in scratch
 
+	struckTwice sync.Map // has the sites where faults have overlapped
+
 	mu   sync.Mutex // guards the rest
 	old  []string   // the nodes that run Old
 	lost string     // the site that is gone, if one is

@@ -141,6 +141,7 @@ func (in *Injector) allowed(b blow, others []blow) bool {
 }
 
 func (in *Injector) play(ctx context.Context, blows ...blow) error {
+	in.noteOverlaps(blows)
 	var group errgroup.Group
 	for i := range blows {
 		b := &blows[i]

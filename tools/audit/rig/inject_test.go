@@ -22,3 +22,24 @@ func TestOverlappingFaultsKeepToTheAssumptions(t *testing.T) {
 	assert.True(t, in.allowed(of(history.PowerLoss, "a/2"), wiped))
 	assert.True(t, in.allowed(of(history.Rollback, "c/2"), wiped))
 }
+
+func TestOnlyTwoFaultsAtASiteExplainItsDoubtAboutWrites(t *testing.T) {
+	const doubt = "two replicas were damaged, so these may lack acknowledged writes: d"
+	c := new(Cluster)
+	round := func(faults ...history.Fault) {
+		var blows []blow
+		for _, f := range faults {
+			blows = append(blows, blow{Fault: f})
+		}
+		c.noteOverlaps(blows)
+	}
+	kill := history.Fault{Kind: history.Kill, Target: "a/1"}
+	round(kill)
+	round(history.Fault{Kind: history.SitePowerLoss, Target: "a"})
+	round(kill, history.Fault{Kind: history.Kill, Target: "b/1"}, history.Fault{Kind: history.IsolateSite, Target: "a"})
+	assert.False(t, c.explains("a", doubt))
+	round(kill, history.Fault{Kind: history.Wipe, Target: "a/2"})
+	assert.True(t, c.explains("a", doubt))
+	assert.False(t, c.explains("b", doubt))
+	assert.False(t, c.explains("a", "a/1 is silent"))
+}

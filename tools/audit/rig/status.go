@@ -47,14 +47,32 @@ func (c *Cluster) awaitAlarm(ctx context.Context, f history.Fault) history.Insta
 	return 0
 }
 
+// noteOverlaps remembers the sites at which two faults of one round strike nodes.
+func (c *Cluster) noteOverlaps(blows []blow) {
+	struck := map[string]bool{}
+	for _, b := range blows {
+		if site := history.Site(b.Target); !b.Kind.OnUplink() && !b.Kind.ExcusesNothing() {
+			if struck[site] {
+				c.struckTwice.Store(site, true)
+			}
+			struck[site] = true
+		}
+	}
+}
+
+// explains reports whether an alarm is the one that a failover leaves for a day, at a site where two replicas could fail at once.
+func (c *Cluster) explains(site, alarm string) bool {
+	_, twice := c.struckTwice.Load(site)
+	return twice && strings.Contains(alarm, "may lack acknowledged writes")
+}
+
 // Well says why the cluster is not ready for another fault, if it is not.
 func (c *Cluster) Well(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes("") {
 		group.Go(func() error {
 			s, err := c.status(ctx, node)
-			// This alarm is of a failover that is over, and stays for a day. The audit reads the disks itself.
-			s.Alarms = slices.DeleteFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "may lack acknowledged writes") })
+			s.Alarms = slices.DeleteFunc(s.Alarms, func(alarm string) bool { return c.explains(history.Site(node), alarm) })
 			if err == nil && (s.Leader == "" || s.Degraded > 0 || len(s.Alarms) > 0) {
 				return fmt.Errorf("%s says %+v", node, s)
 			}

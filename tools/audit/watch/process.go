@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -55,6 +56,17 @@ func (p *process) mayRun() bool {
 	return c.command.Load()%2 == 1 && c.retired.Load() == 0 && c.epoch.Load() != 0 && now.Nano() < c.until.Load() && p.alive()
 }
 
+// hasTouchedMemory reports whether the process's own page tables have a page of its memory. What a daemon writes there adds none.
+func (p *process) hasTouchedMemory() bool {
+	var file unix.Stat_t
+	if unix.Fstat(int(p.memory.Fd()), &file) != nil {
+		return false
+	}
+	return slices.ContainsFunc(mapping.FindAllSubmatch(procFile(p.pid, "smaps"), -1), func(match [][]byte) bool {
+		return string(match[1]) == fmt.Sprint(file.Ino) && string(match[2]) != "0"
+	})
+}
+
 func (p *process) close() {
 	unix.Close(p.pidfd)
 	_, _ = unix.Munmap(p.control), p.memory.Close() // either may be nil
@@ -64,6 +76,7 @@ var (
 	desktopName = regexp.MustCompile(`"Desktop":"([^"]+)"`)
 	arriving    = regexp.MustCompile(`"Arriving":(\w+)`)
 	nodeName    = regexp.MustCompile("\x00DRIFTDESK_NODE=([^\x00]+)")
+	mapping     = regexp.MustCompile(`(?s) (\d+) +/memfd:.*?\nRss: +(\d+)`) // its inode, and its resident KiB
 )
 
 // command returns the first argument of a process.

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ const windowSize = 2 << 20
 type trail struct {
 	used   time.Duration // of the processor, at the last look
 	memory uint32        // a checksum, from when that last changed
+	begun  bool          // the process has touched its memory
 	run    history.Run   // what has yet to be logged; it ends at the last look
 }
 
@@ -27,13 +29,11 @@ func (d *desktop) look(window []byte) {
 	present := slices.Clone(d.processes)
 	d.mu.Unlock()
 	now := history.Now()
-	if d.looked != 0 && now-d.looked > lapseAfter {
-		d.log.Add(history.Lapse{Span: history.Span{From: d.looked, To: now}, Desktop: d.Name})
-	}
+	last := cmp.Or(d.looked, now) // a new process may have worked since then, like any other
 	d.looked = now
 	for _, p := range present {
 		if d.trails[p] == nil {
-			d.trails[p] = &trail{run: history.Run{Span: history.Span{From: now, To: now}, Desktop: d.Name, Node: p.node}}
+			d.trails[p] = &trail{run: history.Run{Span: history.Span{From: last, To: last}, Desktop: d.Name, Node: p.node}}
 		}
 	}
 	for p, t := range d.trails {
@@ -51,6 +51,7 @@ func (d *desktop) look(window []byte) {
 
 // worked reports whether, since the last look, the process has used the processor and its memory has changed. Either alone
 // proves nothing: a user's packets wake a paused process, and a daemon fills the memory of one that has yet to run.
+// A standby is both woken and filled, so a process that has never touched its memory has not worked.
 func (t *trail) worked(p *process, window []byte) bool {
 	used := processorTime(p.pid)
 	if used == t.used {
@@ -62,7 +63,8 @@ func (t *trail) worked(p *process, window []byte) bool {
 	}
 	before := t.memory
 	t.memory = crc32.ChecksumIEEE(window)
-	return t.memory != before
+	t.begun = t.begun || p.hasTouchedMemory()
+	return t.begun && t.memory != before
 }
 
 func (t *trail) extend(now history.Instant) {

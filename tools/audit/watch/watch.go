@@ -20,7 +20,6 @@ const (
 	discoverEvery = 20 * time.Millisecond
 	sampleEvery   = 2 * time.Millisecond
 	lookEvery     = 25 * time.Millisecond
-	lapseAfter    = 3 * lookEvery
 )
 
 // A Watcher follows some desktops, and every daemon. It is safe for concurrent use.
