@@ -17,7 +17,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"unicode/utf8"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -68,23 +67,19 @@ func (b tab) has(selector, pattern string) {
 }
 
 // press waits for an element, and gives it the focus and then the keys.
-// The page may replace the element in between, as a list does when a search ends. The first key then goes to no element, and is sent again.
+// A search begins after a pause in the typing, and replaces its list, so press waits until the page has been drawn for the whole text.
 func (b tab) press(selector, keys string) {
 	b.t.Helper()
-	first, size := utf8.DecodeRuneInString(keys)
 	b.eventually(func(t *assert.CollectT) {
-		require.True(t, evaluate[bool](t, b, `(e => {
-			e?.focus()
-			window.pressed = false
-			e?.addEventListener(%t && e.matches('a, button') ? 'click' : 'keydown', () => { window.pressed = true }, { once: true })
-			return document.activeElement === e
-		})(document.querySelector(%q))`, keys == kb.Enter, selector), selector)
-		if keys != "" {
-			require.NoError(t, b.try(chromedp.KeyEvent(string(first))))
-			require.True(t, evaluate[bool](t, b, "window.pressed"), "the key missed %s", selector)
-		}
+		assert.True(t, evaluate[bool](t, b, "(e => (e?.focus(), document.activeElement === e))(document.querySelector(%q))", selector), selector)
 	})
-	b.do(chromedp.KeyEvent(keys[size:]))
+	search := evaluate[bool](b.t, b, "document.activeElement.type === 'search'")
+	b.do(chromedp.KeyEvent(keys))
+	if search {
+		b.eventually(func(t *assert.CollectT) {
+			assert.True(t, evaluate[bool](t, b, "(e => e.defaultValue === e.value)(document.querySelector(%q))", selector), selector)
+		})
+	}
 }
 
 // visit goes to an address that differs from the tab's only in its fragment.

@@ -140,7 +140,9 @@ func TestAFullDisk(t *testing.T) {
 		free := w.hit(w.FillDisk, w.Nodes(south)...)
 		id := request(d, south)
 		w.eventually(func(c *assert.CollectT) {
-			assert.Regexp(c, "is full|no space left", d.show().GetMoves()[0].GetReason())
+			reason := d.show().GetMoves()[0].GetReason()
+			assert.Regexp(c, "south/.*(disk|space)", reason)
+			assert.Regexp(c, "is full|no space left", reason)
 		})
 		d.writes()
 		free()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -180,6 +181,26 @@ func TestAMoveIntoASiteWithADeadNodeWaitsForItAndSaysSo(t *testing.T) {
 	w.whole()
 	require.Len(t, d.show().GetReplicas(), 3)
 	require.Equal(t, 1, d.judge().CutoversCompared)
+}
+
+func TestADesktopOnTwoReplicasWritesAndLeavesAndGetsAThird(t *testing.T) {
+	w := impatient(t, 3)
+	leaver, stayer := w.boot("alice", light()), w.boot("bob", light())
+	move(leaver, south)
+	move(stayer, south)
+	dead := slices.DeleteFunc(w.others(leaver.host()), func(n cluster.Node) bool { return n == stayer.host() })[0]
+	revive := w.hit(w.Kill, dead)
+	w.alarm(south, string(dead)+" is silent, and its desktops and replicas go to other nodes")
+	w.alarm(south, "fewer than three current replicas: alice and bob")
+	leaver.writes()
+	move(leaver, north)
+	stayer.writes()
+	revive()
+	w.whole()
+	require.Len(t, stayer.show().GetReplicas(), 3)
+	move(leaver, south)
+	require.Equal(t, 3, leaver.judge().CutoversCompared)
+	require.Empty(t, stayer.judge().Outages)
 }
 
 func TestASitesDrainPassesOverASiteWithADeadNode(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ type disaster struct {
 	stage
 	left map[cluster.Site][]store.Block // the disk as it was when it left each
 	last ledger.Sighting
+
+	passedOver bool // the checkpoint at c, whose copies are yet to be removed
 }
 
 func newDisaster(s stage) *disaster {
@@ -87,6 +90,7 @@ func (d *disaster) recoverAt(site cluster.Site) {
 func (d *disaster) recovered() cluster.Site {
 	d.until("a site has the desktop", time.Minute, func() bool { return d.d.record.Site != "b" })
 	site := d.d.record.Site
+	d.passedOver = site == "a"
 	for i, content := range d.left[site] {
 		d.d.disk[i] = []*write{{block: i, content: content}}
 	}
@@ -95,22 +99,33 @@ func (d *disaster) recovered() cluster.Site {
 }
 
 // end gives up the standbys that are left, which is refused unless their sites have heard of the recovery.
-// A recovery at a passes over the later checkpoint at c, which the operator then removes from among the copies that were set aside.
+// Only a recovery at a passes over a later checkpoint, the one at c. The operator then removes the copies of it that were set aside.
 func (d *disaster) end() {
 	d.rest()
-	d.run(time.Second)
+	for _, at := range []cluster.Site{"a", "c", "d"} {
+		if rec := d.newestRecord(at); rec.Presence == ledger.Away {
+			d.command(at, ledger.Discard{Name: rec.Name, Term: rec.Term})
+		}
+	}
+	if !d.passedOver {
+		return
+	}
+	d.passedOver = false
+	d.until("site c has set its checkpoint aside", soon, func() bool {
+		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) != 1 })
+	})
 	for _, n := range d.site("c") {
-		for _, folder := range n.aside(d.d) {
-			require.Contains(d, folder, "@"+string(ledger.Later))
-			require.NoError(d, n.fs.RemoveAll(dataDir+"/aside/"+folder))
-		}
+		folder := n.aside(d.d)[0]
+		require.Contains(d, folder, "@"+string(ledger.Later))
+		require.NoError(d, n.fs.RemoveAll(dataDir+"/aside/"+folder))
 	}
-	d.run(recovery) // a node that was cut off for less than its lease has yet to catch up
-	for _, at := range []cluster.Node{"a/1", "c/1", "d/1"} {
-		if rec := d.record(at); rec.Presence == ledger.Away {
-			d.command(at.Site(), ledger.Discard{Name: rec.Name, Term: rec.Term})
-		}
-	}
+}
+
+// newestRecord passes over a node that was cut off for less than its lease, and has yet to catch up.
+func (d *disaster) newestRecord(at cluster.Site) *ledger.Desktop {
+	return d.record(slices.MaxFunc(d.site(at), func(a, b *node) int {
+		return cmp.Compare(a.daemon.agent.State().Index, b.daemon.agent.State().Index)
+	}).name)
 }
 
 func TestOfTwoRecoveriesUnderFaultsOneBootsExactlyItsCheckpoint(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -335,12 +336,14 @@ func TestTrap15LeaderDiesInTheFreeze(t *testing.T) {
 				}
 				s.d.move(follower("a"))
 				s.rest()
+				leader := s.leader(site)
+				sealed := see[handoff.Sealed](s, from(leader.name))
 				s.d.move(follower("b"))
 				s.until("the pause", soon, func() bool { return s.d.running() == nil })
 				s.run(s.between(0, 2*maxRoundTrip))
-				crash := s.leader(site).crash()
+				crash := leader.crash()
 				s.keepsWriting(2 * soon)
-				if site == "b" && s.d.last.node.site != site { // it died before it had sealed, and the move waits for it (X4)
+				if site == "b" && len(sealed.packets) == 0 && s.d.last.node.site != site { // the move waits for its third replica (X4)
 					crash.heal()
 					s.run(2 * soon)
 				}
@@ -350,6 +353,22 @@ func TestTrap15LeaderDiesInTheFreeze(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With a node to spare, the move must arrive though the leader stays dead, whether or not that was to be a replica.
+func TestTrap15LeaderOfALargerSiteDiesInTheFreeze(t *testing.T) {
+	playOn(t, config{sites: []int{3, 4}, failoverAfter: shortFailover}, 4**plays, func(s stage) {
+		leader := s.leader("b")
+		host := pick(s.world, slices.DeleteFunc(slices.Clone(s.site("b")), func(n *node) bool { return n == leader })...)
+		s.d.move(string(host.name))
+		s.until("the pause", soon, func() bool { return s.d.running() == nil })
+		s.run(s.between(0, 2*maxRoundTrip))
+		leader.crash()
+		s.keepsWriting(2 * soon)
+		s.runsOn("b", 0)
+		require.Zero(s, s.d.lapses)
+		require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze)
+	})
 }
 
 func TestTrap16LostRelease(t *testing.T) {
