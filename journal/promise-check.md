@@ -20,7 +20,7 @@ The faults included folders that were emptied, swapped and put back, the three r
 ## What they do not show
 
 - **Time was not judged.** The machine's load was 75 to 510 on 32 cores. The audits had users' and disks' waits of 0.5 to 1.3 s, and two storms ended on moves that did not finish. Load is the likely cause, and that is not proved. So P11 and P25 are unsettled.
-- Three reports of a second owner were read as the audit's own late looks at a standby in its last round. No control page allowed two, and no counter repeated. The audit now skips the times at which it looked late. A fourth, of 65 ms, came after that, and led to a likelier cause: see [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md).
+- Three reports of a second owner were read as the audit's own late looks at a standby in its last round. No control page allowed two, and no counter repeated. It was a standby that was woken and filled: see [audit-late-looks](bugs/audit-late-looks.md).
 - The last run with virtual machines alone had one move. Two audits had a Linux guest too.
 - P6, P90 and P28's limits of time were not reached, and no run was of a commit after ee1ead6.
 

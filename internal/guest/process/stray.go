@@ -17,7 +17,6 @@ import (
 )
 
 // abandonedAfter spaces a guest's looks at its lease and its socket. It ends at the second in a row that finds neither.
-// One that waits for a move's last round so uses no processor, by which it could be taken for running.
 const abandonedAfter = 10 * time.Second
 
 func straggler(dir string, log *slog.Logger, dress func(Guest) guest.Guest) guest.Straggler {

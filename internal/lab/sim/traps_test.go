@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"sync/atomic"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 

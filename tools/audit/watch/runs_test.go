@@ -2,6 +2,7 @@ package watch
 
 import (
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ func TestAStandbyWorksOnlyOnceItWritesItsMemoryItself(t *testing.T) {
 	p, trail, window := &process{pid: os.Getpid(), memory: memory}, new(trail), make([]byte, windowSize)
 	worked := func() bool {
 		for before := processorTime(p.pid); processorTime(p.pid) == before; {
+			runtime.Gosched()
 		}
 		return trail.worked(p, window)
 	}
