@@ -111,7 +111,10 @@ func (w *world) raise(options testbed.Options) {
 	options.OnExit = func(node cluster.Node, err error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.exits[node] = err
+		// A test's end undoes its faults, and so starts the nodes of a site that it has declared lost.
+		if t.Context().Err() == nil || !strings.Contains(fmt.Sprint(err), "declared this node's site lost") {
+			w.exits[node] = err
+		}
 	}
 	var err error
 	w.Cluster, err = testbed.Start(w.soon(), options)
