@@ -10,10 +10,7 @@ A forced ledger is known to be old. A restored one cannot be told from one that 
 |---|---|
 | Boot nothing until all have answered | A site that is cut off must run its desktops |
 | Run, move and announce freely, and sort twins out later | A stale copy has the higher epoch, so it would take the registrars' records and overwrite standbys |
-| Run, and tell no other site until all have answered | Chosen for a ledger that is known to be old |
-| The same, until the name's registrars have answered | Chosen after a restart. Otherwise one dead site would keep every desktop at a site that had a power cut |
-
-The last leaves a gap: a whole site is restored, its desktop's new site has been cut off from both registrars since the move, and no other answer shows the ledger's age. The stale copy can then move on.
-The model shows it with `UNTOLD=1`.
+| Run, and tell no other site until the name's registrars have answered | Tried for a restart, so that one dead site would not keep every desktop at a site that had a power cut. It [left a gap](bugs/restored-copy-moves-on.md) |
+| The same, until all have answered | Chosen. After a mere restart an operator can end the wait |
 
 Epochs are not lifted at every restart, since the gap of 2^20 is itself taken as a sign of a forced ledger. So a restored site may use an epoch again that no other site has heard of.

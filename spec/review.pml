@@ -1,11 +1,10 @@
 /*
- * A ledger that may be old (rule N4 of docs/ownership.md). review_test.go lists the searches.
+ * A ledger that may be old (rules N4 and N5 of docs/ownership.md). review_test.go lists the searches.
  *
  * A desktop begins at site 0, whose ledger is later put back to that moment. Site 1 is its name's other registrar.
  *
  * Flags
  *   FORCED  1 for 'site recover', and 0 for a restart of all the site's nodes
- *   UNTOLD  1 lets that happen before the registrar has heard where the desktop is
  *   BREAK   removes one rule; review_test.go names each
  *
  * Abstractions
@@ -14,9 +13,6 @@
  */
 #ifndef FORCED
 #define FORCED 0
-#endif
-#ifndef UNTOLD
-#define UNTOLD 0
 #endif
 #ifndef BREAK
 #define BREAK 0
@@ -34,7 +30,7 @@ bit answered[4];
 #define CLAIM(c, p)         assert(c && (p))
 #define STEP(guard, action) :: d_step { (guard) -> action; CLAIM(1, !(ALL && twin)) }
 #define ALL                 (answered[1] && answered[2] && answered[3])
-#define HELD                (BREAK != 1 && !ALL && (FORCED && BREAK != 2 || !answered[1]))
+#define HELD                (BREAK != 1 && !ALL && (BREAK != 2 || !answered[1]))
 
 #define SITE(i) \
   STEP(at != i && epoch < 4 && (at != 0 || !restored), epoch++; seen[at] = epoch; seen[i] = epoch; at = i) \
@@ -44,7 +40,7 @@ active proctype world() {
 end:
   do
   STEP(at != 0, seen[1] = epoch)
-  STEP(!restored && (at == 0 || seen[1] || FORCED || UNTOLD), restored = 1; twin = (at != 0); own = (FORCED -> 1 + LEAD : 2))
+  STEP(!restored, restored = 1; twin = (at != 0); own = (FORCED -> 1 + LEAD : 2))
   /* it is moved, copied ahead, announced or deleted */
   STEP(restored && twin && !HELD, CLAIM(8, false))
   SITE(1)

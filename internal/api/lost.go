@@ -44,13 +44,10 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
-	order, p := "declare-lost "+q.GetTarget(), &plan{answer.GetConsequences(), risks{}}
-	for _, risk := range answer.GetRisks() {
-		p.risks[risk] = true
-	}
+	order, p := "declare-lost "+q.GetTarget(), &plan{answer.GetConsequences(), risksOf(answer.GetRisks())}
 	if !q.GetConfirm() {
 		s.shown(ctx, order, p)
-	} else if err = s.errIfUnread(ctx, order, p); err == nil {
+	} else if err = s.errIfUnread(ctx, order, p, q.GetAcceptedRisks()); err == nil {
 		if answer, err = declare(true); err == nil {
 			s.carriedOut(ctx, order)
 		}
@@ -114,7 +111,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 	if confirm {
 		err = s.applyNow(ctx, c, string(node))
 	}
-	return &apiv1.DeclareLostResponse{Consequences: append(consequences, found.sentences()...), Risks: slices.Sorted(maps.Keys(stakes))}, err
+	return &apiv1.DeclareLostResponse{Consequences: append(consequences, found.sentences()...), Risks: stakes.list()}, err
 }
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
@@ -203,7 +200,7 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 	default:
 		err = s.applyNow(ctx, c, string(lost))
 	}
-	return &apiv1.DeclareLostResponse{Consequences: found.sentences(), Risks: slices.Sorted(maps.Keys(stakes))}, err
+	return &apiv1.DeclareLostResponse{Consequences: found.sentences(), Risks: stakes.list()}, err
 }
 
 // proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.

@@ -87,6 +87,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("node.lose", "")
 	case ledger.LoseSilentSite:
 		return event(ledger.ActionSiteLost, "")
+	case ledger.Vouch:
+		return event("site.recover", "said that the site was not restored from a backup")
 	case ledger.Salvage, ledger.Permit:
 		return event("site.recover", "stuck failovers may use any disk")
 	}

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -25,6 +29,16 @@ const (
 )
 
 func (r risks) add(words ...any) { r[strings.TrimSpace(fmt.Sprintln(words...))] = true }
+
+func risksOf(list []string) risks {
+	r := risks{}
+	for _, risk := range list {
+		r[risk] = true
+	}
+	return r
+}
+
+func (r risks) list() []string { return slices.Sorted(maps.Keys(r)) }
 
 func (r risks) within(accepted risks) bool {
 	for risk := range r {
@@ -50,8 +64,8 @@ func (p *plan) errIfWorse(accepted risks) error {
 	if p.risks.within(accepted) {
 		return nil
 	}
-	return fmt.Errorf("the plan %w, and gives up more, so nothing was done; to accept it as it is now, repeat the command:\n  - %s",
-		ledger.ErrOvertaken, strings.Join(p.consequences, "\n  - "))
+	return detailed(connect.CodeFailedPrecondition, fmt.Errorf("the plan %w, and gives up more, so nothing was done; to accept it as it is now, repeat the command:\n  - %s",
+		ledger.ErrOvertaken, strings.Join(p.consequences, "\n  - ")), &apiv1.Overtaken{Risks: p.risks.list()})
 }
 
 // A memo keeps values for a while.
@@ -99,10 +113,13 @@ func (s *server) shown(ctx context.Context, order string, p *plan) {
 	}
 }
 
-// errIfUnread refuses a plan that is worse than the one which the caller last read here, if any. The refusal shows the new one.
-func (s *server) errIfUnread(ctx context.Context, order string, p *plan) error {
+// errIfUnread refuses a plan that is worse than the one whose risks the caller has accepted, or else than the one that it last read here, if any.
+// The refusal shows the new one.
+func (s *server) errIfUnread(ctx context.Context, order string, p *plan, accepted []string) error {
 	read, ok := s.readings.get(reading{callerOf(ctx).Name, order})
-	if !ok {
+	if len(accepted) > 0 {
+		read = risksOf(accepted)
+	} else if !ok {
 		return nil
 	}
 	err := p.errIfWorse(read)

@@ -25,13 +25,17 @@ func planWithout(silent ...cluster.Node) *plan {
 func TestYesAcceptsNoMoreThanThePlanThatWasRead(t *testing.T) {
 	s, ctx := new(server), context.WithValue(t.Context(), callerKey{}, caller{})
 	s.shown(ctx, siteRecovery, planWithout("a/1", "a/3"))
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/3")))
+	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/3"), nil))
 
 	s.shown(ctx, siteRecovery, planWithout("a/3"))
-	err := s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"))
+	err := s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil)
 	require.ErrorIs(t, err, ledger.ErrOvertaken)
 	require.ErrorContains(t, err, "a/1 and a/3 are declared lost")
-	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3")), "the refusal has shown it")
+	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil), "the refusal has shown it")
+
+	elsewhere := planWithout("a/3").risks.list()
+	require.ErrorIs(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), elsewhere), ledger.ErrOvertaken)
+	require.ErrorIs(t, new(server).errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), elsewhere), ledger.ErrOvertaken)
 }
 
 func TestAHostThatAMajorityMayHaveReplacedIsAtRisk(t *testing.T) {

@@ -35,13 +35,15 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		return nil, s.errRecovering()
 	}
 	defer s.recovering.Unlock()
-	if !q.GetConfirm() {
+	if q.GetNotRestored() && !q.GetConfirm() {
+		return s.vouch(ctx, nil)
+	} else if !q.GetConfirm() {
 		p, err := s.planRecovery(ctx)
 		if err != nil {
 			return nil, err
 		}
 		s.shown(ctx, siteRecovery, &p.plan)
-		return &apiv1.RecoverSiteResponse{Consequences: p.consequences}, nil
+		return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.list()}, nil
 	}
 	seen, err := parseRevision(q.GetSeen())
 	if seen == nil && err == nil {
@@ -55,12 +57,41 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	if !ok {
 		accepted = new(recovery)
 	}
+	if q.GetNotRestored() {
+		return s.vouch(ctx, accepted)
+	}
+	if err := s.errIfUnread(ctx, siteRecovery, &accepted.plan, q.GetAcceptedRisks()); err != nil {
+		return nil, err
+	}
 	consequences, err := s.recoverSite(ctx, accepted)
 	if err == nil {
 		s.accepted.forget(ticket)
 		s.carriedOut(ctx, siteRecovery)
 	}
 	return &apiv1.RecoverSiteResponse{Consequences: consequences}, err
+}
+
+// vouch ends the wait for a review's answers (N5), if that is the review which was under way when the order was bound. With no plan it only says what it would do.
+func (s *server) vouch(ctx context.Context, accepted *recovery) (*apiv1.RecoverSiteResponse, error) {
+	var p plan
+	var waits, old bool
+	err := s.read(func(state *ledger.State) {
+		if waits, old = state.Unconfirmed(), state.Directory.Review.Old; !waits {
+			p.say("none: the site waits for no other to confirm its ledger")
+			return
+		}
+		silent := enumerate(state.Directory.Awaited)
+		p.say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
+		p.say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
+	})
+	switch {
+	case err != nil:
+	case waits && old:
+		err = errorf(connect.CodeFailedPrecondition, "the ledger of site %s is known to have lost changes, so every other site must answer it or be declared lost", s.self.Site())
+	case waits && accepted != nil:
+		err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
+	}
+	return &apiv1.RecoverSiteResponse{Consequences: p.consequences}, err
 }
 
 func (s *server) errRecovering() error {
@@ -85,9 +116,6 @@ func (s *server) recoveryRevision(ctx context.Context) (*apiv1.GetRevisionRespon
 // acceptRecovery returns a revision that stands for the present plan, for a while and at this daemon alone.
 func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
 	p, err := s.planRecovery(ctx)
-	if err == nil {
-		err = s.errIfUnread(ctx, siteRecovery, &p.plan)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type recovery struct {
 	failovers int
 	look      ledger.Look
 	guarded   bool
+	review    uint64 // the round of the one that is under way
 }
 
 // A repair frees a desktop's failover, or its disk from a rotten block.
@@ -37,7 +38,7 @@ type repair struct {
 func (s *server) planRepairs() (*recovery, error) {
 	p, found := &recovery{plan: plan{risks: risks{}}}, findings{}
 	err := s.read(func(state *ledger.State) {
-		p.look, p.guarded = s.Site.Agent.Look(), state.Guarded()
+		p.look, p.guarded, p.review = s.Site.Agent.Look(), state.Guarded(), state.Directory.Review.Round
 		for _, d := range state.Desktops {
 			r := repair{desktop: d, risks: risks{}, without: silentAmong(state, d.Replicas)}
 			left := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })

@@ -29,7 +29,8 @@ func newDesktopRecoverCommand() *cobra.Command {
 		Long: `Boot the desktops of sites that were declared lost, each from the latest checkpoint that a standby has of its disk.
 
 A desktop loses its memory, and all that it wrote after the checkpoint. Its disk is as a power cut would have left it then.
-Without --yes, the command only says how far each would go back. Without names, it takes them all.`,
+Without --yes, the command only says how far each would go back. Without names, it takes them all.
+With --yes, it changes nothing if a desktop would lose more than you last read.`,
 		Example: `  driftdesk desktop recover --site harbor
   driftdesk desktop recover --site harbor --yes
   driftdesk desktop recover alice --discard --yes`,
@@ -55,12 +56,20 @@ Without --yes, the command only says how far each would go back. Without names, 
 		for _, d := range lost {
 			result.Recoveries = append(result.Recoveries, &apiv1.Recoveries_Recovery{Lost: d})
 		}
+		read := lostReading{openReadings(cmd, api), *site, *from, len(names) == 0}
 		if silent := incomplete(list.GetUnreachableSites()); !*yes {
+			read.keep(lost)
 			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }), silent)
 		} else if silent != nil {
 			return fmt.Errorf("nothing has changed, since later copies may be missing: %w", silent)
 		}
+		if worse := read.worse(lost, *discard); len(worse) > 0 {
+			read.keep(lost)
+			return cmp.Or(output(result, func(w io.Writer) { printRecoveryPlan(w, lost, *discard) }),
+				exitf(exitRefused, "the plan has changed since you read it, and gives up more of %s, so nothing was done; to accept it as it is now, repeat the command", strings.Join(worse, ", ")))
+		}
 		failed := recoverAll(cmd.Context(), api, result.GetRecoveries(), *discard)
+		read.end(result.GetRecoveries())
 		if err := output(result, func(w io.Writer) { printRecoveries(w, result.GetRecoveries()) }); err != nil || failed == 0 {
 			return err
 		}

@@ -55,18 +55,29 @@ func newSiteRecoverCommand() *cobra.Command {
 without a rotten block of which no node has a good copy.
 
 The call goes to the named node, or to the first of the site's nodes that answers.
-Without --yes, it only says what would happen.`,
+Without --yes, it only says what would happen. With --yes, it gives up no more than the plan that you last read.`,
 		Example: `  driftdesk site recover downtown
   driftdesk site recover downtown/n2 --yes`,
 		Args: takes("SITE or NODE"),
 	}
 	yes := yesFlag(cmd)
+	notRestored := cmd.Flags().Bool("not-restored", false, "only let desktops leave a site that has restarted and waits for a silent one; unsafe if its disks came from a backup")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		api, node, err := api.At(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		answer, err := api.RecoverSite(cmd.Context(), &apiv1.RecoverSiteRequest{Confirm: *yes})
+		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""))
+		answer, err := heldToPlan(cmd, api, order, *yes, func(accepted []string) (*apiv1.RecoverSiteResponse, error) {
+			q := &apiv1.RecoverSiteRequest{Confirm: *yes, AcceptedRisks: accepted, NotRestored: *notRestored}
+			if err := client.Bind(cmd.Context(), api, q); err != nil {
+				return nil, err
+			}
+			if *yes && q.GetSeen() == "" && (*notRestored || len(accepted) > 0) { // it would ignore both
+				return nil, exitf(exitRefused, "%s cannot hold --yes to what you asked, as it runs an earlier release or you are no admin: name another node, or read this one's plan first", node)
+			}
+			return api.RecoverSite(cmd.Context(), q)
+		})
 		if err != nil {
 			return err
 		}
@@ -90,7 +101,9 @@ A site that does not answer hears of it from the others, and desktops in doubt s
 	}
 	yes, output := yesFlag(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: *yes})
+		answer, err := heldToPlan(cmd, api, "site declare-lost "+args[0], *yes, func(accepted []string) (*apiv1.DeclareLostResponse, error) {
+			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: *yes, AcceptedRisks: accepted})
+		})
 		if err != nil {
 			return err
 		}

@@ -103,6 +103,15 @@ func Overtaken(err error) bool {
 	return ok
 }
 
+// PlanShown returns the risks of the plan that a refusal shows, if an order was refused because its plan had become worse.
+func PlanShown(err error) []string {
+	overtaken, _ := detail[*apiv1.Overtaken](err)
+	return overtaken.GetRisks()
+}
+
+// Cluster tells the client's cluster from others.
+func (c *Client) Cluster() string { return c.route.transport.authority.Fingerprint().String() }
+
 // bindUnary binds an order once for all its repeats. The caller's message stays as it was, so sending that again is a new order.
 func (c *Client) bindUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {

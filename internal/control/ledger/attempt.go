@@ -79,6 +79,9 @@ func (c Accept) apply(t *txn) error {
 		if a.History.Deletion != nil && t.Version < GuardedSince { // some nodes would drop it
 			a.History.Deletion.Count = Count{}
 		}
+		if !t.Guarded() {
+			a.History.Resumptions = nil
+		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report = t.kept(m.Report)
 		}

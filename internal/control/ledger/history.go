@@ -44,6 +44,8 @@ type History struct {
 
 	Marks map[aspect]mark `cbor:",omitempty"` // replaced, never changed
 
+	Resumptions Resumptions `cbor:",omitempty"`
+
 	Access
 	Setbacks
 }

@@ -27,11 +27,15 @@ type Checkpoint struct {
 	Commute Commute       `cbor:",omitzero"`
 	Access  Access        `cbor:",omitzero"`
 	Rewound cluster.Epoch `cbor:",omitempty"`
+
+	// Acknowledged is how far its writes were, if that is known. Resumptions are those of the desktop until then.
+	Acknowledged Reach       `cbor:",omitzero"`
+	Resumptions  Resumptions `cbor:",omitempty"`
 }
 
 // Checkpoint describes a resident whose overlay had the root at the given time.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
-	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound}
+	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions}
 }
 
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
@@ -168,7 +172,9 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	was := r.Checkpoint
 	d.Highest = max(d.Highest, epoch-1)
 	d.History = History{Commute: was.Commute, Access: d.access(was), Setbacks: d.Setbacks}.clone()
-	d.merge(Setbacks{Rewound: was.Rewound})
+	if d.merge(Setbacks{Rewound: was.Rewound}); t.Guarded() {
+		d.Resumptions = was.Resumptions
+	}
 	d.Standbys = slices.DeleteFunc(slices.Clone(r.Standbys), func(site cluster.Site) bool { return site == t.Site || t.LostSites[site] })
 	if r.Discard {
 		d.Highest = max(d.Highest, epoch) // the registrar must take the deletion for news

@@ -43,7 +43,7 @@ func (s *State) Registrar(name string) cluster.Site {
 // Grants reports whether this site has the last word on whether a name is free.
 func (s *State) Grants(name string) bool {
 	dir := s.Directory
-	if !dir.Founded || s.Registrar(name) != s.Site || s.unconfirmed(name) {
+	if !dir.Founded || s.Registrar(name) != s.Site || s.Unconfirmed() {
 		return false
 	}
 	// A desktop that was last seen at a lost site may have moved on.

@@ -177,6 +177,8 @@ type Assign struct {
 
 	// Unsure means that too few replicas were read to rule out a later disk.
 	Unsure bool `cbor:",omitempty"`
+
+	From store.Position `cbor:",omitzero"` // of Host's disk
 }
 
 func (c Assign) apply(t *txn) error {
@@ -185,7 +187,7 @@ func (c Assign) apply(t *txn) error {
 		if !d.Recovering() || d.Epoch != c.Epoch || d.Unlistings != c.Unlistings || i < 0 || !t.Live(c.Host) {
 			return ErrStale
 		}
-		if c.Unsure {
+		if t.noteResumption(d, c); c.Unsure {
 			t.rewind(d)
 		}
 		if d.Salvage || d.Leave.Epoch == d.Epoch {

@@ -18,6 +18,9 @@ type Review struct {
 	Round uint64 // tells its answers from those to an earlier one; zero while there is none
 	Old   bool   `cbor:",omitempty"` // the ledger is known to have lost entries, and its epochs have been lifted
 
+	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
+	Vouched bool `cbor:",omitempty"`
+
 	// Missing has the latest sighting here of each desktop that the ledger lacks.
 	// A site that had answered before one was added may know better, so all are asked Again.
 	Missing map[string]Sighting `cbor:",omitempty"`
@@ -40,17 +43,35 @@ func (s *State) ErrIfHeld(d *Desktop) error {
 	return fmt.Errorf("site %s has restarted, and waits for %v to confirm that it still owns the desktop", s.Site, s.Directory.Awaited)
 }
 
-// unconfirmed reports whether a review has yet to show that the ledger knows all that became of a name.
-// The name's registrars would know, but a ledger that has lost entries trusts nothing less than every site's word.
-func (s *State) unconfirmed(name string) bool {
-	dir := s.Directory
-	return dir.Review.Round != 0 && (dir.Review.Old || slices.ContainsFunc(s.Registrars(name), func(site cluster.Site) bool { return slices.Contains(dir.Awaited, site) }))
+// Unconfirmed reports whether a review has yet to show that the ledger knows all that became of its desktops and names.
+// That takes every site's word, since one that was cut off may have told no other what it has.
+func (s *State) Unconfirmed() bool {
+	r := s.Directory.Review
+	return r.Round != 0 && (r.Old || !r.Vouched)
+}
+
+// Vouch is an operator's word that the restart which began the review of Round was no restore (N5).
+type Vouch struct{ Round uint64 }
+
+func (Vouch) needs() int { return GuardedSince }
+
+func (c Vouch) apply(t *txn) error {
+	r := &t.Directory.Review
+	if r.Round == 0 {
+		return nil
+	} else if r.Round != c.Round || r.Old {
+		return fmt.Errorf("the review of site %s %w: look at it again before you repeat the order", t.Site, ErrOvertaken)
+	}
+	r.Vouched = true
+	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) { d.Held = false })
+	return nil
 }
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
 func (t *txn) suspect() {
 	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) { d.Unproven, d.Held = d.Sighting().Epoch, true })
-	t.Directory.Review.Round = max(t.Index, t.Directory.Review.Round+1)
+	r := &t.Directory.Review
+	r.Round, r.Vouched = max(t.Index, r.Round+1), false
 }
 
 // lift follows the proof that entries were lost, which may have used any of the next epochs.
@@ -208,8 +229,6 @@ func (t *txn) reviewed() {
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
 			t.disown(missing[name])
 		}
-	} else {
-		t.editAll(func(d *Desktop) bool { return d.Held && !t.unconfirmed(d.Name) }, func(d *Desktop) { d.Held = false })
 	}
 }
 

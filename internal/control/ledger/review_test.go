@@ -52,19 +52,38 @@ func TestRestartKeepsTheDiskOfANamesake(t *testing.T) {
 	require.Equal(t, Namesake, f.Doubts("a/1", name, specOf(name).ID))
 }
 
-func TestAfterAPowerCutOnlyTheRegistrarsAreWaitedFor(t *testing.T) {
+func TestAfterAPowerCutEverySiteIsWaitedFor(t *testing.T) {
 	f, name := newReviewFixture(t)
 	own := f.nameOf("a")
 	f.coldStart()
+	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 1})
+	f.answer("c")
 	require.Error(t, f.ErrIfHeld(f.Desktop(name)))
 	require.False(t, f.Grants(own))
-	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 1})
-	require.Error(t, f.ErrIfHeld(f.Desktop(name)))
-	f.answer("c")
-	require.NoError(t, f.ErrIfHeld(f.Desktop(name)))
 	f.answer("d")
+	require.NoError(t, f.ErrIfHeld(f.Desktop(name)))
 	require.True(t, f.Grants(own))
 	require.Less(t, f.Desktop(name).Highest, cluster.Epoch(epochLead))
+}
+
+func TestAnOperatorVouchesForOneRestartUntilAnAnswerShowsOtherwise(t *testing.T) {
+	f, name := newReviewFixture(t)
+	own := f.nameOf("a")
+	f.coldStart()
+	first := Vouch{f.Directory.Review.Round}
+	f.do(first)
+	require.NoError(t, f.ErrIfHeld(f.Desktop(name)))
+	require.True(t, f.Grants(own))
+
+	f.coldStart()
+	require.ErrorIs(t, first.apply(&txn{State: f.State}), ErrOvertaken)
+	require.Error(t, f.ErrIfHeld(f.Desktop(name)))
+	second := Vouch{f.Directory.Review.Round}
+	f.do(second)
+	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 5})
+	require.ErrorIs(t, second.apply(&txn{State: f.State}), ErrOvertaken)
+	require.Error(t, f.ErrIfHeld(f.Desktop(name)))
+	require.False(t, f.Grants(own))
 }
 
 func TestAStaleTwinGivesWayAndWhatWasDoneToItReachesNobody(t *testing.T) {

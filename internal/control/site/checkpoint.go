@@ -43,6 +43,7 @@ type manifest struct {
 	Checkpoint ledger.Checkpoint
 	End        int64 // of the snapshot's mark
 	DiskBytes  int64 `cbor:",omitempty"` // that the standby had; zero in an older manifest
+	Shelved    bool  `cbor:",omitempty"` // it has been set aside too
 }
 
 // checkpoints is the part of a desktop that keeps its standby's checkpoint.
@@ -61,6 +62,15 @@ type checkpoints struct {
 	borrowAgain clock.Time
 
 	leaving time.Time // not after the pause of the open attempt, if this node is its source
+}
+
+// Moment describes a desktop that this node hosts, and whose overlay has just been read. The caller adds the root.
+func (a *Agent) Moment(name string, at time.Time) ledger.Checkpoint {
+	c := a.ledger.Desktop(name).Checkpoint(page.Hash{}, at)
+	if r := a.Replica(name); r != nil && r.Writer() != nil && r.Writer().Term().Epoch == c.Epoch {
+		c.Acknowledged = ledger.Reach{Site: a.site(), Position: r.Writer().Acknowledged()}
+	}
+	return c
 }
 
 // KeepCheckpoint has the standby that this node keeps in the term take a checkpoint, if it has that disk now.
@@ -144,7 +154,7 @@ func (d *desktop) syncCheckpoint() {
 	case k.busy:
 	case !k.loaded:
 		d.loadCheckpoint()
-	case d.rewound() != 0:
+	case d.superseded():
 		d.shelveCheckpoint()
 	case rec.Presence == ledger.Resident && k.kept != nil:
 		k.kept = nil
@@ -254,7 +264,7 @@ func (d *desktop) saveCheckpoint() {
 			return
 		}
 	}
-	m := &manifest{*wanted, mark.End, d.diskBytes}
+	m := &manifest{Checkpoint: *wanted, End: mark.End, DiskBytes: d.diskBytes}
 	d.withCheckpoints(func(dir string) error { return writeCheckpoint(fs, path.Join(dir, strconv.Itoa(serial)), mark, m) }, func(err error) {
 		switch {
 		case err == nil:

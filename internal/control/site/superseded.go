@@ -4,23 +4,30 @@ import (
 	"cmp"
 	"path"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// rewound returns the desktop's mark of having gone back, if that is later than the checkpoint's, and otherwise zero (R7).
-func (d *desktop) rewound() cluster.Epoch {
+// superseded reports whether the checkpoint that is kept may be later than the disk that its desktop went on from, and has yet to be set aside (R7).
+func (d *desktop) superseded() bool {
 	k, mark := &d.checkpoints, d.record.Rewound
+	if k.kept == nil || k.kept.Shelved {
+		return false
+	}
 	if k.wanted != nil {
 		mark = max(mark, k.wanted.Rewound)
 	}
-	if k.kept != nil && d.record.PassedOver(k.kept.Checkpoint) { // the operator may not have been shown it
+	c := k.kept.Checkpoint
+	if d.record.PassedOver(c) { // the operator may not have been shown it
 		mark = max(mark, d.record.Revival.Epoch)
 	}
-	if k.kept == nil || mark <= k.kept.Checkpoint.Rewound {
-		return 0
-	}
-	return mark
+	return mark > c.Rewound || d.wentOnWithout(c)
+}
+
+// wentOnWithout reports whether the desktop, or its next checkpoint, lacks a write that was acknowledged before this one (R8).
+func (d *desktop) wentOnWithout(c ledger.Checkpoint) bool {
+	wanted := d.checkpoints.wanted
+	return d.record.Resumptions.Lack(c) || wanted != nil && wanted.Resumptions.Lack(c)
 }
 
 // restoreMark gives a new checkpoint the mark that is known here, if it is from a later epoch.
@@ -28,6 +35,9 @@ func (d *desktop) rewound() cluster.Epoch {
 func (d *desktop) restoreMark(c *ledger.Checkpoint) {
 	if mark := d.record.Rewound; c.Epoch > mark {
 		c.Rewound = max(c.Rewound, mark)
+	}
+	if kept := d.checkpoints.kept; kept != nil && kept.Checkpoint.Epoch == c.Epoch && c.Acknowledged.Position == (store.Position{}) {
+		c.Acknowledged = kept.Checkpoint.Acknowledged // a host's new daemon does not know it yet
 	}
 }
 
@@ -37,7 +47,7 @@ func (d *desktop) shelveCheckpoint() {
 	own := d.Dir(d.name, d.replicaID)
 	staged := path.Join(own, "shelving", path.Base(own))
 	m := *k.kept
-	m.Checkpoint.Rewound = d.rewound()
+	m.Shelved = true
 	var moved *asideCopy
 	d.withCheckpoints(func(string) error {
 		to := path.Join(staged, "checkpoints", path.Base(from))
@@ -78,5 +88,5 @@ func (a *Agent) holdsLater(rec *ledger.Desktop, dir string) bool {
 		return false
 	}
 	m, _, _ := latestManifest(a.cfg.FS, path.Join(dir, "checkpoints"))
-	return m != nil && rec.PassedOver(m.Checkpoint) && m.Checkpoint.Rewound < max(rec.Revival.Epoch, m.Checkpoint.Epoch+1) // or it has been shelved
+	return m != nil && rec.PassedOver(m.Checkpoint) && !m.Shelved && m.Checkpoint.Rewound < max(rec.Revival.Epoch, m.Checkpoint.Epoch+1)
 }

@@ -29,6 +29,19 @@ func TestALateSiteRecoverGivesUpNoOtherBlock(t *testing.T) {
 	w.whole()
 }
 
+// The node that showed the plan dies too, and the last one would lock out both.
+func TestSiteRecoverIsHeldToThePlanThatAnotherNodeShowed(t *testing.T) {
+	w := impatient(t, 3)
+	nodes := w.Nodes(north)
+	w.hit(w.Kill, nodes[2])
+	w.hit(w.Kill, nodes[:2]...)()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--retry-for", "0s").stdout, string(nodes[2])+" may return later")
+	})
+	w.hit(w.Kill, nodes[0])
+	require.Contains(t, w.on(nodes[1]).fails(refused, "site", "recover", "north", "--yes"), "gives up more")
+}
+
 // A site loses power, and one machine stays off. One of the others stands still just as the operator says yes.
 func TestSiteRecoverLocksOutNoSurvivorThatIsSlow(t *testing.T) {
 	w := impatient(t, 3)

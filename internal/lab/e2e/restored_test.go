@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,34 @@ func TestAMoveThatWaitsForARestartedSitesReviewSaysSo(t *testing.T) {
 	})
 	comeBack()
 	move(d, west)
+}
+
+func TestAnOperatorLetsDesktopsLeaveARestartedSiteWhileAnotherIsOff(t *testing.T) {
+	w := onLoopback(t)
+	d := w.idle(newName())
+	w.whole()
+	w.hit(w.Kill, w.Nodes(south)...)
+	w.hit(w.Kill, w.Nodes(north)...)()
+	w.alarm(north, "site recover north --not-restored")
+	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
+	w.must("site", "recover", "north", "--not-restored", "--yes")
+	w.must("move", d.name, string(west))
+}
+
+func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T) {
+	w := twoSites(t)
+	alice := w.idle("alice").open(baseImage(baseKey))
+	w.whole()
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, w.Snapshot(node))
+	}
+	alice.scribble()
+	written := time.Now()
+	w.must("prepare", "alice", string(west))
+	alice.checkpointed(west, written)
+
+	w.hit(w.Rollback, w.Nodes(north)...)()
+	w.whole()
+	w.must("move", "alice", string(west))
+	w.alarm(west, "has set aside copies of disks that may be later.*alice")
 }

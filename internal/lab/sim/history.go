@@ -29,6 +29,14 @@ func newHistory() history {
 	return h
 }
 
+func (h history) clone() history {
+	c := slices.Clone(h)
+	for i := range c {
+		c[i] = slices.Clone(c[i])
+	}
+	return c
+}
+
 func (h history) begin(w *world, block int) *write {
 	var content [page.Size]byte
 	binary.BigEndian.PutUint64(content[:], w.next())

@@ -72,24 +72,33 @@ func (m round) arrive(at *daemon, from cluster.Node) {
 			r.verify(m, from.Site() == at.site)
 		}
 	}
-	switch standby := at.agent.Standby(m.name, m.term); {
+	switch {
 	case r.feeding || r.sealed:
 	case from.Site() == at.site: // the disk comes by replication
 		finish()
-	case standby != nil:
-		var changed []store.Block
-		for _, b := range m.disk {
-			if standby.Tree().Get(b.Number) != b.Hash {
-				changed = append(changed, b)
-			}
-		}
-		r.feeding = true
-		at.agent.Feed(m.name, m.term, changed, func(err error) {
-			if r.feeding = false; err == nil {
-				finish()
-			}
-		})
+	default:
+		r.feed(m.term, m.disk, finish)
 	}
+}
+
+// feed calls done if the standby that this node keeps in the term comes to have the disk.
+func (r *receiver) feed(term store.Term, disk []store.Block, done func()) {
+	standby := r.agent.Standby(r.name, term)
+	if standby == nil {
+		return
+	}
+	var changed []store.Block
+	for _, b := range disk {
+		if standby.Tree().Get(b.Number) != b.Hash {
+			changed = append(changed, b)
+		}
+	}
+	r.feeding = true
+	r.agent.Feed(r.name, term, changed, func(err error) {
+		if r.feeding = false; err == nil {
+			done()
+		}
+	})
 }
 
 func (r *receiver) verify(m round, local bool) {

@@ -33,13 +33,13 @@ func (m *Mirror) TakeMoment(ctx context.Context, limit int, partly bool) (*Parce
 	}); err != nil || len(blocks) == limit && !partly {
 		return nil, nil, err
 	}
-	var record *ledger.Desktop
+	var moment *ledger.Checkpoint
 	s.cfg.Site.Do(func() { // a replica that another host has begun to mend is a mixture, and one without a lease may be far behind
 		if agent := s.cfg.Site.Agent; agent.Current() && agent.Hosting(s.Record.Name).Epoch == s.Record.Epoch {
-			record = agent.State().Desktop(s.Record.Name)
+			moment = new(agent.Moment(s.Record.Name, at))
 		}
 	})
-	if record == nil {
+	if moment == nil {
 		return nil, nil, errors.New("the desktop is no longer running at the source")
 	}
 	numbers, hashes, content := make([]page.Number, len(blocks)), make([]page.Hash, len(blocks)), page.Borrow(len(blocks))
@@ -60,5 +60,6 @@ func (m *Mirror) TakeMoment(ctx context.Context, limit int, partly bool) (*Parce
 	if len(blocks) == limit {
 		return p, nil, nil
 	}
-	return p, new(record.Checkpoint(m.theirs.trees[protocol.Disk].Root(), at)), nil
+	moment.Root = m.theirs.trees[protocol.Disk].Root()
+	return p, moment, nil
 }

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apitest"
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+// A bereavedNode has lost desktops, and a plan that has the given risks. A test changes them only between calls.
+type bereavedNode struct {
+	fakeNode
+	lost  []*apiv1.LostDesktop
+	risks []string
+	old   bool // it runs a release that has no revisions
+}
+
+func newBereavedNode(t *testing.T) *bereavedNode {
+	n, c := new(bereavedNode), apitest.NewCluster(t)
+	c.Add("harbor/n1", n)
+	settings, err := toml.Marshal(c.Settings)
+	require.NoError(t, err)
+	t.Setenv(clientVariable, writeFile(t, settings))
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	return n
+}
+
+func (n *bereavedNode) set(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+}
+
+func (n *bereavedNode) ListLostDesktops(context.Context, *apiv1.ListLostDesktopsRequest) (answer *apiv1.ListLostDesktopsResponse, _ error) {
+	n.set(func() { answer = &apiv1.ListLostDesktopsResponse{LostSites: []string{"airport"}, Desktops: n.lost} })
+	return answer, nil
+}
+
+func (n *bereavedNode) RecoverDesktop(_ context.Context, q *apiv1.RecoverDesktopRequest) (*apiv1.RecoverDesktopResponse, error) {
+	n.keep(q)
+	return new(apiv1.RecoverDesktopResponse), nil
+}
+
+func (n *bereavedNode) GetRevision(context.Context, *apiv1.GetRevisionRequest) (answer *apiv1.GetRevisionResponse, _ error) {
+	n.set(func() { answer = &apiv1.GetRevisionResponse{Revision: either(n.old, "", "1")} })
+	return answer, nil
+}
+
+func (n *bereavedNode) RecoverSite(_ context.Context, q *apiv1.RecoverSiteRequest) (answer *apiv1.RecoverSiteResponse, _ error) {
+	n.keep(q)
+	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks} })
+	if accepted := q.GetAcceptedRisks(); len(accepted) > 0 && len(accepted) < len(answer.GetRisks()) {
+		refusal := connect.NewError(connect.CodeFailedPrecondition, errors.New("the plan is worse"))
+		detail, err := connect.NewErrorDetail(&apiv1.Overtaken{Risks: answer.GetRisks()})
+		refusal.AddDetail(detail)
+		return nil, errors.Join(refusal, err)
+	}
+	return answer, nil
+}
+
+// lostAsOf has a checkpoint from the given second, unless that is zero.
+func lostAsOf(name string, second int64) *apiv1.LostDesktop {
+	d := &apiv1.LostDesktop{Name: name, Id: name, Site: "airport"}
+	if at := time.Unix(second, 0); second != 0 {
+		d.Checkpoints = []*apiv1.Checkpoint{{Node: "harbor/n1", Epoch: 1, AsOf: timestamppb.New(at), Root: at.String()}}
+	}
+	return d
+}
+
+func TestDesktopRecoverIsHeldToThePlanThatWasRead(t *testing.T) {
+	type lost = []*apiv1.LostDesktop
+	for name, c := range map[string]struct {
+		now     lost
+		line    string
+		refused bool
+	}{
+		"the same":                  {lost{lostAsOf("ann", 20)}, "--yes", false},
+		"a later checkpoint":        {lost{lostAsOf("ann", 30)}, "--yes", false},
+		"an earlier checkpoint":     {lost{lostAsOf("ann", 10)}, "--yes", true},
+		"the same, by name":         {lost{lostAsOf("ann", 10)}, "ann --yes", true},
+		"one that was chosen":       {lost{lostAsOf("ann", 10)}, "ann --from harbor --yes", false},
+		"another desktop":           {lost{lostAsOf("ann", 20), lostAsOf("bob", 20)}, "--yes", true},
+		"another desktop, by name":  {lost{lostAsOf("ann", 20), lostAsOf("bob", 20)}, "bob --yes", false},
+		"discarding what was shown": {lost{lostAsOf("ann", 20)}, "ann --discard --yes", false},
+		"discarding a later one":    {lost{lostAsOf("ann", 30)}, "ann --discard --yes", true},
+		"discarding a first one":    {lost{lostAsOf("cy", 30)}, "cy --discard --yes", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newBereavedNode(t)
+			n.set(func() { n.lost = lost{lostAsOf("ann", 20), lostAsOf("cy", 0)} })
+			succeed(t, "desktop recover")
+			n.set(func() { n.lost = c.now })
+			if c.refused {
+				o := invoke(t.Context(), "desktop recover "+c.line)
+				require.Equal(t, exitRefused, o.code)
+				require.Contains(t, o.stdout, "Nothing has changed")
+				require.Nil(t, n.request())
+			}
+			succeed(t, "desktop recover "+c.line)
+			require.NotNil(t, n.request())
+		})
+	}
+}
+
+func TestSiteRecoverSendsThePlanThatWasRead(t *testing.T) {
+	n := newBereavedNode(t)
+	accepted := func() []string { return n.request().(*apiv1.RecoverSiteRequest).GetAcceptedRisks() }
+	n.set(func() { n.risks = []string{"disk n3"} })
+	succeed(t, "site recover harbor")
+
+	n.set(func() { n.old = true })
+	require.Contains(t, invoke(t.Context(), "site recover harbor --yes").stderr, "earlier release")
+
+	n.set(func() { n.risks, n.old = []string{"disk n2", "disk n3"}, false })
+	require.Equal(t, exitRefused, invoke(t.Context(), "site recover harbor/n1 --yes").code)
+	require.Equal(t, []string{"disk n3"}, accepted())
+	succeed(t, "site recover harbor --yes")
+	require.Len(t, accepted(), 2, "the refusal has shown them")
+	succeed(t, "site recover harbor --yes")
+	require.Empty(t, accepted(), "a plan that was carried out binds nothing")
+}

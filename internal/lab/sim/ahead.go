@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A refresh is all of copying ahead in one message: it finds the standby's keeper, and gives it a disk and its checkpoint.
+type refresh struct {
+	ledger.Keep
+	disk       []store.Block
+	checkpoint ledger.Checkpoint
+}
+
+// copyAhead has the desktop's host try once to give a site a checkpoint.
+func (d *desktop) copyAhead(to cluster.Site) {
+	n := d.w.byName[d.record.Host.Node]
+	if n == nil || !n.serving() || n.site == to {
+		return
+	}
+	host := n.daemon
+	host.post(func() {
+		rec, r := host.agent.State().Desktop(d.name), host.agent.Replica(d.name)
+		switch {
+		case !host.agent.Current() || host.agent.Hosting(d.name).Epoch != rec.Epoch || rec.Spec.ID != d.id || r == nil || !r.Usable():
+		case rec.Held || !rec.Started || rec.Pending() != nil || rec.Deletion != nil:
+		case !slices.Contains(rec.Standbys, to):
+			host.agent.Propose(ledger.Spread{Name: d.name, Site: to}, nil)
+		default:
+			if disk, err := read(r); err == nil {
+				c := host.agent.Moment(d.name, host.Wall())
+				c.Root = r.Store().Tree().Root()
+				for _, keeper := range d.w.roster.Nodes(to) {
+					host.send(keeper, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
+				}
+			}
+		}
+	})
+}
+
+func (m refresh) arrive(at *daemon, _ cluster.Node) {
+	rec := at.agent.State().Desktop(m.Name)
+	switch r := at.receiver(m.Name); {
+	case !at.agent.Current() || rec.Epoch > m.Epoch || r.feeding || r.sealed:
+	case rec.Epoch < m.Epoch || rec.Host.Node == "":
+		at.agent.Propose(m.Keep, nil)
+	case rec.Spec.ID == m.ID:
+		r.feed(rec.Term, m.disk, func() { at.agent.KeepCheckpoint(m.Name, rec.Term, m.checkpoint) })
+	}
+}
+
+// errIfNoCheckpoint names a node of a site that has no checkpoint from the given time or later.
+func (d *desktop) errIfNoCheckpoint(at cluster.Site, since time.Time) error {
+	for _, n := range d.w.site(at) {
+		if c, ok := n.daemon.agent.Checkpoint(d.name, d.id); !ok || c.At.Before(since) {
+			return fmt.Errorf("%s has no new checkpoint of %s", n, d.name)
+		}
+	}
+	return nil
+}

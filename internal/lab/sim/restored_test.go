@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// checkpointsAt copies the desktop ahead until each node of its standby at a site has a new checkpoint.
+func (s stage) checkpointsAt(at cluster.Site) {
+	since := wall(s.now)
+	s.await(restWithin, func() error {
+		s.d.copyAhead(at)
+		return s.d.errIfNoCheckpoint(at, since)
+	})
+}
+
+// reboots cuts the power of the desktop's site, and waits until it writes again. It gives up the writes that the change loses.
+func (s stage) reboots(change func(*node)) {
+	boots := s.d.boots
+	s.powerCut(s.d.record.Site, change)
+	s.until("the desktop boots", restWithin, func() bool { return s.d.boots > boots })
+	s.keepsWriting(time.Second)
+}
+
+func (s stage) hasSetLaterAside(nodes ...*node) {
+	for _, n := range nodes {
+		require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Aside(), n)
+		require.Len(s, n.aside(s.d), 1, n)
+	}
+}
+
+// Nothing has moved, booted or been named since the backup.
+func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T) {
+	for name, then := range map[string]func(stage){
+		"by its next": func(s stage) { s.checkpointsAt("b") },
+		"by arriving": func(s stage) { s.tour("b") },
+		"after more power cuts and a move": func(s stage) {
+			for range 2 {
+				s.reboots(func(*node) {})
+			}
+			s.tour("c")
+			s.checkpointsAt("b")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				s.checkpointsAt("b")
+				backups, disk := s.backups(), s.d.disk.clone()
+				s.keepsWriting(time.Second)
+				s.checkpointsAt("b")
+				s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+				then(s)
+				s.run(time.Second)
+				s.hasSetLaterAside(s.site("b")...)
+				s.d.remove()
+			})
+		})
+	}
+}
+
+func TestAPowerCutSetsNoCheckpointAside(t *testing.T) {
+	playOn(t, withStandbys, 2**plays, func(s stage) {
+		for _, next := range []string{"c", "a"} {
+			s.checkpointsAt("b")
+			s.d.copyAhead("b")
+			s.run(s.between(0, 200*time.Millisecond))
+			s.reboots(func(*node) {})
+			s.d.move(next)
+			s.until("it has moved", 2*soon, func() bool { return string(s.d.record.Site) == next && s.d.running() != nil })
+			s.reboots(func(*node) {})
+		}
+		s.tour("b")
+		for _, n := range s.nodes {
+			require.Empty(s, n.aside(s.d), n)
+		}
+		s.d.remove()
+	})
+}
+
+// Site c is no registrar of the name, and has told nobody that it has the desktop.
+func TestASiteThatIsRestoredBeforeARegistrarHasHeardOfAMoveHarmsNoOther(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3, 3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		require.NotContains(s, s.node("a/1").daemon.agent.State().Registrars(s.d.name), cluster.Site("c"))
+		s.command("a", ledger.SetPower{Name: s.d.name}) // so that the stale copy does not run
+		s.rest()
+		s.doubtful = true
+		backups := s.backups()
+		news := lose[site.Notice](s)
+		s.d.move("c")
+		s.until("it has moved", soon, func() bool { return s.d.record.Site == "c" })
+		s.powerCut("a", func(n *node) { n.fs = backups[n] })
+		silence := s.cut("c", "", bothWays)
+		s.run(soon)
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "stale", To: "b"})
+		s.run(2 * soon)
+		require.NotEqual(s, ledger.Resident, s.record("b/1").Presence)
+		news.stop()
+		silence.heal()
+		s.rest()
+		require.EqualValues(s, "c", s.record("a/1").Site)
+	})
+}
+
+func TestAnOperatorsWordEndsTheWaitForASilentSiteAfterAPowerCut(t *testing.T) {
+	play(t, func(s stage) {
+		s.reboots(func(*node) {})
+		s.rest()
+		for _, n := range s.site("a") {
+			s.after(time.Second, n.crash().heal)
+		}
+		s.stormy = true
+		s.cut("c", "", bothWays)
+		s.run(time.Second)
+		s.failsOver("a")
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "held", To: "b"})
+		s.keepsWriting(soon)
+		s.runsOn("a", 0)
+		s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+		s.runsOn("b", soon)
+	})
+}
