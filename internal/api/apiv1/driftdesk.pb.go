@@ -8913,7 +8913,9 @@ func (*SiteSilent) Descriptor() ([]byte, []int) {
 
 // A detail of the error with which a late order is refused.
 type Overtaken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the order's plan has become worse: the risks of the plan that the error's message shows.
+	Risks         []string `protobuf:"bytes,1,rep,name=risks,proto3" json:"risks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8946,6 +8948,13 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+}
+
+func (x *Overtaken) GetRisks() []string {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
 }
 
 type GetRevisionRequest struct {
@@ -11718,7 +11727,9 @@ type DeclareLostRequest struct {
 	// Without it, nothing changes and the response says what would.
 	Confirm bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// For a node: its site's, from GetRevision. The order is refused if the node has been up since.
-	Seen          string `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen string `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Those of the plan that was read. The order is refused if it would give up more.
+	AcceptedRisks []string `protobuf:"bytes,4,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11772,6 +11783,13 @@ func (x *DeclareLostRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *DeclareLostRequest) GetAcceptedRisks() []string {
+	if x != nil {
+		return x.AcceptedRisks
+	}
+	return nil
 }
 
 type DeclareLostResponse struct {
@@ -12681,7 +12699,11 @@ type RecoverSiteRequest struct {
 	// Without it, nothing changes and the response says what would.
 	Confirm bool `protobuf:"varint,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// From GetRevision. The order is refused if it would give up more than the plan that this stands for.
-	Seen          string `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen string `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Those of the plan that was read. The order is refused if it would give up more.
+	AcceptedRisks []string `protobuf:"bytes,3,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
+	// Does nothing but end the wait for other sites that follows a restart of all the site's nodes.
+	NotRestored   bool `protobuf:"varint,4,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12730,9 +12752,25 @@ func (x *RecoverSiteRequest) GetSeen() string {
 	return ""
 }
 
+func (x *RecoverSiteRequest) GetAcceptedRisks() []string {
+	if x != nil {
+		return x.AcceptedRisks
+	}
+	return nil
+}
+
+func (x *RecoverSiteRequest) GetNotRestored() bool {
+	if x != nil {
+		return x.NotRestored
+	}
+	return false
+}
+
 type RecoverSiteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consequences  []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Consequences []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
+	// Without confirm: what the order gives up, in no particular form.
+	Risks         []string `protobuf:"bytes,2,rep,name=risks,proto3" json:"risks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12770,6 +12808,13 @@ func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
 func (x *RecoverSiteResponse) GetConsequences() []string {
 	if x != nil {
 		return x.Consequences
+	}
+	return nil
+}
+
+func (x *RecoverSiteResponse) GetRisks() []string {
+	if x != nil {
+		return x.Risks
 	}
 	return nil
 }
@@ -14027,8 +14072,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
 	"\n" +
-	"SiteSilent\"\v\n" +
-	"\tOvertaken\"\xc9\x01\n" +
+	"SiteSilent\"!\n" +
+	"\tOvertaken\x12\x14\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"\xc9\x01\n" +
 	"\x12GetRevisionRequest\x12\x14\n" +
 	"\x04site\x18\x01 \x01(\tH\x00R\x04site\x12\x1f\n" +
 	"\n" +
@@ -14219,11 +14265,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"Z\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\x81\x01\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\tR\x04seen\"\xb3\x01\n" +
+	"\x04seen\x18\x03 \x01(\tR\x04seen\x12%\n" +
+	"\x0eaccepted_risks\x18\x04 \x03(\tR\racceptedRisks\"\xb3\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
@@ -14291,12 +14338,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"B\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\x8c\x01\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\tR\x04seen\"9\n" +
+	"\x04seen\x18\x02 \x01(\tR\x04seen\x12%\n" +
+	"\x0eaccepted_risks\x18\x03 \x03(\tR\racceptedRisks\x12!\n" +
+	"\fnot_restored\x18\x04 \x01(\bR\vnotRestored\"O\n" +
 	"\x13RecoverSiteResponse\x12\"\n" +
-	"\fconsequences\x18\x01 \x03(\tR\fconsequences*x\n" +
+	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12\x14\n" +
+	"\x05risks\x18\x02 \x03(\tR\x05risks*x\n" +
 	"\vMemberState\x12\x1c\n" +
 	"\x18MEMBER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_FORMING\x10\x01\x12\x17\n" +

@@ -54,7 +54,7 @@ func TestRestartKeepsTheDiskOfANamesake(t *testing.T) {
 
 func TestAfterAPowerCutEverySiteIsWaitedFor(t *testing.T) {
 	f, name := newReviewFixture(t)
-	own := f.nameOf("a")
+	own := f.nameOf(f.Site)
 	f.coldStart()
 	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 1})
 	f.answer("c")
@@ -68,7 +68,7 @@ func TestAfterAPowerCutEverySiteIsWaitedFor(t *testing.T) {
 
 func TestAnOperatorVouchesForOneRestartUntilAnAnswerShowsOtherwise(t *testing.T) {
 	f, name := newReviewFixture(t)
-	own := f.nameOf("a")
+	own := f.nameOf(f.Site)
 	f.coldStart()
 	first := Vouch{f.Directory.Review.Round}
 	f.do(first)

@@ -11,12 +11,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
-// checkpointsAt copies the desktop ahead until each node of its standby at a site has a new checkpoint.
-func (s stage) checkpointsAt(at cluster.Site) {
+// checkpoints copies the desktop ahead until each node of its standby at b has a new checkpoint.
+func (s stage) checkpoints() {
 	since := wall(s.now)
 	s.await(restWithin, func() error {
-		s.d.copyAhead(at)
-		return s.d.errIfNoCheckpoint(at, since)
+		s.d.copyAhead("b")
+		return s.d.errIfNoCheckpoint("b", since)
 	})
 }
 
@@ -38,22 +38,22 @@ func (s stage) hasSetLaterAside(nodes ...*node) {
 // Nothing has moved, booted or been named since the backup.
 func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T) {
 	for name, then := range map[string]func(stage){
-		"by its next": func(s stage) { s.checkpointsAt("b") },
+		"by its next": func(s stage) { s.checkpoints() },
 		"by arriving": func(s stage) { s.tour("b") },
 		"after more power cuts and a move": func(s stage) {
 			for range 2 {
 				s.reboots(func(*node) {})
 			}
 			s.tour("c")
-			s.checkpointsAt("b")
+			s.checkpoints()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, withStandbys, *plays, func(s stage) {
-				s.checkpointsAt("b")
+				s.checkpoints()
 				backups, disk := s.backups(), s.d.disk.clone()
 				s.keepsWriting(time.Second)
-				s.checkpointsAt("b")
+				s.checkpoints()
 				s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
 				then(s)
 				s.run(time.Second)
@@ -67,7 +67,7 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 func TestAPowerCutSetsNoCheckpointAside(t *testing.T) {
 	playOn(t, withStandbys, 2**plays, func(s stage) {
 		for _, next := range []string{"c", "a"} {
-			s.checkpointsAt("b")
+			s.checkpoints()
 			s.d.copyAhead("b")
 			s.run(s.between(0, 200*time.Millisecond))
 			s.reboots(func(*node) {})
@@ -122,6 +122,6 @@ func TestAnOperatorsWordEndsTheWaitForASilentSiteAfterAPowerCut(t *testing.T) {
 		s.keepsWriting(soon)
 		s.runsOn("a", 0)
 		s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
-		s.runsOn("b", soon)
+		s.runsOn("b", 2*soon)
 	})
 }

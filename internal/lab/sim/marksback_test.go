@@ -1,6 +1,0 @@
-package sim
-
-import (
-	"testing"
-	"time"
-)
