@@ -16,6 +16,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
+const forecastGrain = 100 * time.Millisecond
+
 var (
 	stages = map[send.Stage]apiv1.MoveState{
 		send.Waiting: apiv1.MoveState_MOVE_STATE_WAITING,
@@ -128,7 +130,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 		out.ForecastFreeze = durationpb.New(p.Freeze)
 	}
 	if out.MovesAhead = uint32(p.Place); p.Arrival > 0 {
-		out.ForecastArrival = durationpb.New(p.Arrival.Round(100 * time.Millisecond))
+		out.ForecastArrival = durationpb.New(max(p.Arrival.Round(forecastGrain), forecastGrain))
 	}
 	switch a := v.Attempt; {
 	case a != nil:

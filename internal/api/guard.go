@@ -75,6 +75,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceListTokensProcedure:       {role: pki.Viewer},
 	apiv1.DriftdeskServiceGetDesktopProcedure:       {role: pki.Viewer, users: true},
 	apiv1.DriftdeskServiceWatchMoveProcedure:        {role: pki.Viewer, users: true},
+	apiv1.DriftdeskServiceGetFullHashProcedure:      {role: pki.Viewer, users: true, anytime: true},
 	apiv1.DriftdeskServiceStartDesktopProcedure:     {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceStopDesktopProcedure:      {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRequestMoveProcedure:      {role: pki.Helpdesk, users: true},

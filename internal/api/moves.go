@@ -11,11 +11,19 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
-// reportWithin is how long an arrival waits for its figures. They come in a later entry when a poll gave the verdict.
-const reportWithin = 500 * time.Millisecond
+// reportWithin is how long an arrival waits for its figures. They come in a later entry when a poll gave the verdict, and for a virtual machine.
+func (v view) reportWithin() time.Duration {
+	const commit = 500 * time.Millisecond
+	if v.Spec.Guest == qemu.Command && !v.Stopped {
+		return guest.WarmsUpWithin + 4*commit
+	}
+	return commit
+}
 
 func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (*apiv1.RequestMoveResponse, error) {
 	if err := settleID(&q.Id); err != nil {
@@ -38,7 +46,7 @@ func (s *server) RequestMove(ctx context.Context, q *apiv1.RequestMoveRequest) (
 			q.Id = m.ID // or two of a user's clients would keep replacing each other's move
 		}
 		if record.Move(q.GetId()) == nil {
-			if err := s.change(ctx, q, ledger.RequestMove{Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id}); err != nil {
+			if err := s.change(ctx, q, ledger.RequestMove{Name: q.GetName(), ID: q.GetId(), To: site, ToNode: node, Token: callerOf(ctx).id, Following: q.GetFollowing()}); err != nil {
 				return nil, err
 			}
 		} else if err := s.awaitVerdict(ctx, q.GetName()); err != nil {
@@ -123,7 +131,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if m.Outcome == ledger.Pending {
 			pending = time.Now()
 		}
-		if m.Outcome == ledger.Arrived && m.Report.Freeze == 0 && time.Since(pending) < reportWithin {
+		if m.Outcome == ledger.Arrived && m.Report.Freeze == 0 && time.Since(pending) < v.reportWithin() {
 			return false, nil
 		}
 		// The sender may be done before the ledger has the verdict, and its last figures then stand.

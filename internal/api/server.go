@@ -22,6 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -68,6 +69,9 @@ type Config struct {
 
 	// Progress describes the move of a desktop that this node is sending.
 	Progress func(desktop string) (send.Progress, bool)
+
+	// FullHash is send.Mover's.
+	FullHash func(ctx context.Context, desktop, moveID string) (root *page.Hash, pending bool)
 
 	// DryRun forecasts a move of a desktop that this node hosts.
 	DryRun func(ctx context.Context, desktop string, site cluster.Site, node cluster.Node) (dryrun.Estimate, error)

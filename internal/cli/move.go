@@ -48,7 +48,7 @@ where it was.`,
 		move := answer.GetMove()
 		switch {
 		case client.Ended(move):
-			return conclude(move, output)
+			return conclude(cmd, api, move, output)
 		case *detach:
 			return output(move, func(w io.Writer) {
 				show.Line(w, "move %s of %s to %s is %s", move.GetId(), move.GetDesktop(), progress.Destination(move), show.State(move.GetState()))
@@ -106,7 +106,7 @@ func watch(cmd *cobra.Command, api *client.Client, desktop, id string, output pr
 	} else if err != nil {
 		return lostSight(cmd, "the move goes on", desktop, id, err)
 	}
-	return conclude(move, output)
+	return conclude(cmd, api, move, output)
 }
 
 // lostSight is the error of a command that leaves a move behind it.
@@ -122,11 +122,12 @@ func lostSight(cmd *cobra.Command, situation, desktop, id string, cause error) e
 }
 
 // conclude prints a move that has ended, and fails unless the desktop is where it was sent.
-func conclude(move *apiv1.Move, output printer) error {
+func conclude(cmd *cobra.Command, api *client.Client, move *apiv1.Move, output printer) error {
 	var failure error
 	plain := func(io.Writer) {}
 	switch move.GetState() {
 	case apiv1.MoveState_MOVE_STATE_ARRIVED:
+		api.AwaitFullHash(cmd.Context(), move)
 		plain = func(w io.Writer) { progress.Arrival(w, move) }
 	case apiv1.MoveState_MOVE_STATE_SKIPPED:
 		plain = func(w io.Writer) { show.Line(w, "%s is already at %s", move.GetDesktop(), progress.Destination(move)) }

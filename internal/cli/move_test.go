@@ -19,6 +19,7 @@ func ended(state apiv1.MoveState, reason string) *apiv1.Move {
 func TestMoveShowsRoundsAndThenTheArrival(t *testing.T) {
 	arrived := ended(apiv1.MoveState_MOVE_STATE_ARRIVED, "")
 	arrived.Requested, arrived.Ended = timestamppb.New(time.Unix(100, 0)), timestamppb.New(time.Unix(112, 0))
+	arrived.SourceReplicas = []string{"harbor/1"}
 	arrived.Round, arrived.BytesSent, arrived.Freeze = 2, 90<<20, durationpb.New(143*time.Millisecond)
 	arrived.Source, arrived.Destination = &apiv1.Checksums{Memory: "aa", Disk: "bb"}, &apiv1.Checksums{Memory: "aa", Disk: "bb"}
 	fakeCluster(t, &fakeNode{move: []*apiv1.Move{
@@ -68,4 +69,8 @@ func TestAnInterruptLeavesTheMoveAlone(t *testing.T) {
 	require.Equal(t, exitInterrupted, o.code)
 	require.Contains(t, o.stderr, "driftdesk move cancel alice --id m1\n")
 	require.IsType(t, &apiv1.RequestMoveRequest{}, node.request())
+}
+
+func (*fakeNode) GetFullHash(context.Context, *apiv1.GetFullHashRequest) (*apiv1.GetFullHashResponse, error) {
+	return &apiv1.GetFullHashResponse{Memory: "aa"}, nil
 }

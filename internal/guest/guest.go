@@ -159,9 +159,15 @@ type Emulator interface {
 	// If it succeeds, Resume will. After ErrUnfit, the process has ended.
 	Restore(ctx context.Context) error
 
-	// PressPowerButton asks a running guest to shut down, which it may ignore.
+	// AwaitWarmUp returns when an arriving guest had got going, which is some time after its first Resume.
+	AwaitWarmUp(ctx context.Context) (clock.Time, error)
+
+	// PressPowerButton asks a running guest to shut down, which it may ignore. If ctx ends first, the press is still to come.
 	PressPowerButton(ctx context.Context) error
 
 	// AwaitPowerOff returns nil once PoweredOff is true, and an error if the guest ends or is closed first.
 	AwaitPowerOff(ctx context.Context) error
 }
+
+// WarmsUpWithin is how long a move's figures wait for Emulator.AwaitWarmUp.
+const WarmsUpWithin = 2 * time.Second

@@ -227,7 +227,7 @@ func (n *node) run(ctx context.Context) error {
 		return api.Serve(ctx, clients, api.Config{
 			Notes: filepath.Join(n.cfg.DataDir, "events"),
 			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
-			Progress: n.mover.Progress, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
+			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
 			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
 		})
@@ -269,7 +269,7 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining,
+		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
@@ -328,6 +328,11 @@ func (n *node) changed(d *ledger.Desktop) {
 func (n *node) remaining(name string) (int64, bool) {
 	p, ok := n.mover.Progress(name)
 	return p.BytesLeft, ok && p.BytesSent > 0
+}
+
+func (n *node) stuck(name string) bool {
+	p, _ := n.mover.Progress(name)
+	return p.Stuck
 }
 
 func (n *node) erase(ctx context.Context, e ledger.Erasure) error {

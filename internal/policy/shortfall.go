@@ -27,3 +27,20 @@ func (s *Shortfall) Outlasts(now time.Time, short bool, asker Asker) bool {
 	}
 	return short && now.Sub(s.since) >= shortfallPatience[asker]
 }
+
+// detourAfter outlasts a daemon's restart, and an election.
+const detourAfter = 15 * time.Second
+
+// A Detour times how long a drain's move has been unable to send, while its desktop has other sites to go to.
+type Detour struct {
+	since time.Time
+	sent  int64
+}
+
+// Due takes each failure of a transfer, with the bytes that the move has sent in all. It reports whether the drain should try its next site.
+func (d *Detour) Due(now time.Time, sent int64) bool {
+	if d.since.IsZero() || sent > d.sent {
+		d.since, d.sent = now, sent
+	}
+	return now.Sub(d.since) >= detourAfter
+}

@@ -30,3 +30,11 @@ func TestAMoveWhoseAttemptsNeverComeToAPauseEnds(t *testing.T) {
 	}
 	require.ErrorIs(t, m.Stayed(now, 0, unsteady), unsteady)
 }
+
+func TestADrainTriesItsNextSiteOnceItsMoveHasLongSentNothing(t *testing.T) {
+	var d Detour
+	start := time.Now()
+	require.False(t, d.Due(start, 0))
+	require.False(t, d.Due(start.Add(detourAfter), 1))
+	require.True(t, d.Due(start.Add(2*detourAfter), 1))
+}

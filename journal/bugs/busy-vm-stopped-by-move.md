@@ -12,7 +12,7 @@ The second, and not the first, since a node that is paused during a save would o
 
 Shorter queues would bound the stop outright, but they change the guest's hardware, and an arriving QEMU has its disk before it knows which model it continues. Breaking the NBD connection fails the queue at once, with an error that the guest would see.
 
-A new QEMU leaves its guest silent for 20 to 155 ms after it resumes. A cutover now keeps 100 ms free for that. It is still not in the reported freeze, since nothing outside the guest shows when it ends.
+A new QEMU leaves its guest silent for 20 to 155 ms after it resumes. A cutover now keeps 100 ms free for that. [It is now in the reported freeze](vm-freeze-too-short.md) too.
 
 **Cost.** A guest that keeps so much in flight cannot move. It could not before either, since its pause missed the deadline. The count uses two QMP commands that QEMU marks as unstable. A QEMU that lacks them is stopped as before, at most twice for long.
 

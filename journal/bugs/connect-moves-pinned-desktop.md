@@ -8,6 +8,8 @@
 
 **Fix.** `connect` already reads the desktop before each request, for its revision. It now asks for no move and no copying ahead if that shows a pin.
 
-**Cost.** None. A pin still does not cancel a move that an admin's `connect` has already asked for: `move cancel` does.
+Its requests also say that they only follow, so the ledger refuses one for a pinned desktop, and a later pin cancels it.
 
-**Test.** `TestConnectAndItsNearestSite`.
+**Cost.** A field of protocol version 3.
+
+**Test.** `TestConnectAndItsNearestSite`, and `TestAPinCancelsTheMoveOfAnAdminsConnect` in the ledger.

@@ -7,8 +7,9 @@
 **Cause.** The move's record has left with the desktop by then.
 
 **Fix.** The source sends the true hash after the desktop, through any sites that it has gone on to, until a ledger has it. The move then shows `DIFFER` and a reason, with a `move.mismatch` event and an alarm for a day.
-The move cannot be prevented, since a full hash of 8 GiB does not fit a freeze. `driftdesk move` has returned before the hash is done, and so has printed "match".
+The move cannot be prevented, since a full hash of 8 GiB does not fit a freeze. 
+At first `driftdesk move` returned before the hash was done, and so still printed "match". It now asks the source for that hash, and waits for it. Recording every full hash in the ledger would have cost each move an entry and a message.
 
-**Cost.** A ledger command of protocol version 3. The source keeps the news in memory, so a restart of its daemon before the other site answers leaves only the log.
+**Cost.** `move` and `move watch` end later by the hash, or by 3 s if the source is silent. A ledger command of protocol version 3. The source keeps the news in memory, so a restart of its daemon before the other site answers leaves only the log.
 
-**Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` in lab/e2e.
+**Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestAMoveSaysThatItsChecksumsMatchOnlyAfterTheFullHash` in lab/e2e.

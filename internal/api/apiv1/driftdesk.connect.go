@@ -141,6 +141,9 @@ const (
 	// DriftdeskServiceWatchMoveProcedure is the fully-qualified name of the DriftdeskService's
 	// WatchMove RPC.
 	DriftdeskServiceWatchMoveProcedure = "/driftdesk.v1.DriftdeskService/WatchMove"
+	// DriftdeskServiceGetFullHashProcedure is the fully-qualified name of the DriftdeskService's
+	// GetFullHash RPC.
+	DriftdeskServiceGetFullHashProcedure = "/driftdesk.v1.DriftdeskService/GetFullHash"
 	// DriftdeskServiceCancelMoveProcedure is the fully-qualified name of the DriftdeskService's
 	// CancelMove RPC.
 	DriftdeskServiceCancelMoveProcedure = "/driftdesk.v1.DriftdeskService/CancelMove"
@@ -313,6 +316,8 @@ type DriftdeskServiceClient interface {
 	RequestMove(context.Context, *RequestMoveRequest) (*RequestMoveResponse, error)
 	// Sends a move's state whenever it changes, until the move has ended.
 	WatchMove(context.Context, *WatchMoveRequest) (*connect.ServerStreamForClient[WatchMoveResponse], error)
+	// Asks the node that a move left how far it is with its full hash of the paused memory. It waits a moment for one that is under way.
+	GetFullHash(context.Context, *GetFullHashRequest) (*GetFullHashResponse, error)
 	// Returns the move as it ended, which is ARRIVED if the call came too late.
 	CancelMove(context.Context, *CancelMoveRequest) (*CancelMoveResponse, error)
 	// Hints that a desktop will soon be asked to move to a site, so that idle link time copies it there.
@@ -603,6 +608,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("WatchMove")),
 			connect.WithClientOptions(opts...),
 		),
+		getFullHash: connect.NewClient[GetFullHashRequest, GetFullHashResponse](
+			httpClient,
+			baseURL+DriftdeskServiceGetFullHashProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("GetFullHash")),
+			connect.WithClientOptions(opts...),
+		),
 		cancelMove: connect.NewClient[CancelMoveRequest, CancelMoveResponse](
 			httpClient,
 			baseURL+DriftdeskServiceCancelMoveProcedure,
@@ -830,6 +841,7 @@ type driftdeskServiceClient struct {
 	openDisk          *connect.Client[OpenDiskRequest, OpenDiskResponse]
 	requestMove       *connect.Client[RequestMoveRequest, RequestMoveResponse]
 	watchMove         *connect.Client[WatchMoveRequest, WatchMoveResponse]
+	getFullHash       *connect.Client[GetFullHashRequest, GetFullHashResponse]
 	cancelMove        *connect.Client[CancelMoveRequest, CancelMoveResponse]
 	prepareMove       *connect.Client[PrepareMoveRequest, PrepareMoveResponse]
 	setUplink         *connect.Client[SetUplinkRequest, SetUplinkResponse]
@@ -1165,6 +1177,15 @@ func (c *driftdeskServiceClient) RequestMove(ctx context.Context, req *RequestMo
 // WatchMove calls driftdesk.v1.DriftdeskService.WatchMove.
 func (c *driftdeskServiceClient) WatchMove(ctx context.Context, req *WatchMoveRequest) (*connect.ServerStreamForClient[WatchMoveResponse], error) {
 	return c.watchMove.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetFullHash calls driftdesk.v1.DriftdeskService.GetFullHash.
+func (c *driftdeskServiceClient) GetFullHash(ctx context.Context, req *GetFullHashRequest) (*GetFullHashResponse, error) {
+	response, err := c.getFullHash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CancelMove calls driftdesk.v1.DriftdeskService.CancelMove.
@@ -1520,6 +1541,8 @@ type DriftdeskServiceHandler interface {
 	RequestMove(context.Context, *RequestMoveRequest) (*RequestMoveResponse, error)
 	// Sends a move's state whenever it changes, until the move has ended.
 	WatchMove(context.Context, *WatchMoveRequest, *connect.ServerStream[WatchMoveResponse]) error
+	// Asks the node that a move left how far it is with its full hash of the paused memory. It waits a moment for one that is under way.
+	GetFullHash(context.Context, *GetFullHashRequest) (*GetFullHashResponse, error)
 	// Returns the move as it ended, which is ARRIVED if the call came too late.
 	CancelMove(context.Context, *CancelMoveRequest) (*CancelMoveResponse, error)
 	// Hints that a desktop will soon be asked to move to a site, so that idle link time copies it there.
@@ -1806,6 +1829,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("WatchMove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceGetFullHashHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceGetFullHashProcedure,
+		svc.GetFullHash,
+		connect.WithSchema(driftdeskServiceMethods.ByName("GetFullHash")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServiceCancelMoveHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServiceCancelMoveProcedure,
 		svc.CancelMove,
@@ -2066,6 +2095,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceRequestMoveHandler.ServeHTTP(w, r)
 		case DriftdeskServiceWatchMoveProcedure:
 			driftdeskServiceWatchMoveHandler.ServeHTTP(w, r)
+		case DriftdeskServiceGetFullHashProcedure:
+			driftdeskServiceGetFullHashHandler.ServeHTTP(w, r)
 		case DriftdeskServiceCancelMoveProcedure:
 			driftdeskServiceCancelMoveHandler.ServeHTTP(w, r)
 		case DriftdeskServicePrepareMoveProcedure:
@@ -2279,6 +2310,10 @@ func (UnimplementedDriftdeskServiceHandler) RequestMove(context.Context, *Reques
 
 func (UnimplementedDriftdeskServiceHandler) WatchMove(context.Context, *WatchMoveRequest, *connect.ServerStream[WatchMoveResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.WatchMove is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) GetFullHash(context.Context, *GetFullHashRequest) (*GetFullHashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.GetFullHash is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) CancelMove(context.Context, *CancelMoveRequest) (*CancelMoveResponse, error) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -41,4 +42,24 @@ func (c *Client) FollowMove(ctx context.Context, desktop, id string, update func
 		return connect.NewError(connect.CodeUnavailable, errors.New("the node stopped reporting before the move ended"))
 	})
 	return ended, err
+}
+
+// A source has hashAnswerWithin to answer each question, and hashWithin to hash a memory.
+const hashAnswerWithin, hashWithin = 3 * time.Second, 2 * time.Minute
+
+// AwaitFullHash gives a move that has arrived the source's full hash of its memory, if the source can still tell.
+// The cutover's own checksums would agree on a page that the tracker had missed.
+func (c *Client) AwaitFullHash(ctx context.Context, move *apiv1.Move) {
+	if move.GetSource() == nil || len(move.GetSourceReplicas()) == 0 {
+		return
+	}
+	question := &apiv1.GetFullHashRequest{Name: move.GetDesktop(), Id: move.GetId(), Node: move.GetSourceReplicas()[0]}
+	for began, pending := time.Now(), true; pending && time.Since(began) < hashWithin; {
+		brief, cancel := context.WithTimeout(ctx, hashAnswerWithin)
+		answer, _ := c.GetFullHash(brief, question) // a move that it fails for is left unconfirmed
+		cancel()
+		if pending = answer.GetPending(); answer.GetMemory() != "" {
+			move.Source.Memory, move.FullyHashed = answer.GetMemory(), true
+		}
+	}
 }

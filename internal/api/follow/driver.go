@@ -182,7 +182,7 @@ func (h *driver) move(ctx, latest context.Context, to cluster.Site, from cluster
 	var answer *apiv1.RequestMoveResponse
 	seen, err := h.unpinned(latest)
 	if err == nil {
-		answer, err = h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to), Seen: seen})
+		answer, err = h.api.RequestMove(latest, &apiv1.RequestMoveRequest{Id: client.NewID(), Name: h.cfg.Desktop, To: string(to), Seen: seen, Following: true})
 	}
 	move := answer.GetMove()
 	if err == nil && move.GetState() != apiv1.MoveState_MOVE_STATE_SKIPPED {

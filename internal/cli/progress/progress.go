@@ -123,7 +123,7 @@ func Arrival(w io.Writer, m *apiv1.Move) {
 		{"memory at destination", destination.GetMemory()},
 		{"disk at source", source.GetDisk()},
 		{"disk at destination", destination.GetDisk()},
-		{"checksums", verdict(source, destination)},
+		{"checksums", verdict(m)},
 	}...))
 	for _, warning := range []string{m.GetReason(), Reboot(m)} {
 		if warning != "" {
@@ -159,13 +159,14 @@ func TimeSpent(t *apiv1.TimeSpent) string {
 	return strings.Join(parts, ", ")
 }
 
-func verdict(source, destination *apiv1.Checksums) string {
-	switch {
+func verdict(m *apiv1.Move) string {
+	switch source, destination := m.GetSource(), m.GetDestination(); {
 	case source.GetMemory() == "" || destination.GetMemory() == "":
 		return "not reported"
-	case source.GetMemory() == destination.GetMemory() && source.GetDisk() == destination.GetDisk():
-		return "match"
-	default:
+	case source.GetMemory() != destination.GetMemory() || source.GetDisk() != destination.GetDisk():
 		return "DIFFER"
+	case !m.GetFullyHashed():
+		return "match at the cutover, but the source has not confirmed that by a full hash"
 	}
+	return "match"
 }

@@ -55,7 +55,7 @@ func TestPlainLinesComeOnlyWithNewsOrTime(t *testing.T) {
 
 func TestArrivalClaimsAMatchOnlyIfThereIsOne(t *testing.T) {
 	for want, destination := range map[string]*apiv1.Checksums{
-		"match": {Memory: "a", Disk: "b"}, "DIFFER": {Memory: "a", Disk: "c"}, "not reported": nil,
+		"match at the cutover, but": {Memory: "a", Disk: "b"}, "DIFFER": {Memory: "a", Disk: "c"}, "not reported": nil,
 	} {
 		var out strings.Builder
 		Arrival(&out, &apiv1.Move{Source: &apiv1.Checksums{Memory: "a", Disk: "b"}, Destination: destination})

@@ -172,3 +172,12 @@ func TestNoStretchOfTimeHoldsMoreMovesThanTheAllowance(t *testing.T) {
 		require.NoError(rt, f.at(now, Prepare{Name: "ann", Site: "b", Token: tokens[0]}), "hints have an allowance of their own")
 	})
 }
+
+func TestAPinCancelsTheMoveOfAnAdminsConnect(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.create("ann")
+	f.do(RequestMove{Name: "ann", ID: "1", To: "b", Following: true})
+	f.do(SetPin{Name: "ann", Pinned: true})
+	require.Equal(t, Cancelled, f.Desktop("ann").Move("1").Outcome)
+	require.ErrorIs(t, f.try(RequestMove{Name: "ann", ID: "2", To: "b", Following: true}), ErrPinned)
+}

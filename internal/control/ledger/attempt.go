@@ -83,7 +83,7 @@ func (c Accept) apply(t *txn) error {
 			a.History.Resumptions = nil
 		}
 		for i, m := range a.History.Moves {
-			a.History.Moves[i].Report = t.kept(m.Report)
+			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()
 		}
 		d.Highest, d.Attempt = a.Epoch, &a
 		return t.admit(d, a.Replicas)
@@ -162,9 +162,24 @@ func (c Close) apply(t *txn) error {
 		}
 		if m := d.Move(""); c.Report != nil && d.Epoch == c.Epoch && m != nil && m.Outcome == Arrived {
 			m.Report = t.kept(*c.Report)
+		} else if c.Report != nil && d.Epoch == c.Epoch && t.Guarded() {
+			t.measureOvertaken(d, *c.Report)
 		}
 		return nil
 	})
+}
+
+// measureOvertaken gives its figures to the last arrival, which another request has followed.
+func (t *txn) measureOvertaken(d *Desktop, r Report) {
+	for i := range slices.Backward(d.Moves) {
+		if m := &d.Moves[i]; m.Outcome == Arrived {
+			if !m.Report.measured() {
+				m.Report = r
+				t.noteMove(d, ActionMeasured, m, m.By, "")
+			}
+			return
+		}
+	}
 }
 
 func (t *txn) arrive(d *Desktop, a *Attempt) {

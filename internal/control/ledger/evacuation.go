@@ -61,11 +61,16 @@ func (s *State) Burden(d *Desktop, node cluster.Node) Burden {
 
 // Evacuation returns a step for each desktop that a drain has yet to move any part of, by name.
 func (s *State) Evacuation(now time.Time) []Step {
+	return s.EvacuationPast(now, func(*Desktop) bool { return false })
+}
+
+// EvacuationPast is Evacuation for a host, which knows the moves that cannot send. Those take none of its places.
+func (s *State) EvacuationPast(now time.Time, stuck func(*Desktop) bool) []Step {
 	var steps []Step
 	moving := map[cluster.Node]int{}
 	for _, name := range s.matching(s.burdensome) {
 		d := s.Desktops[name]
-		if m := d.Pending(); m != nil && m.Drain > 0 {
+		if m := d.Pending(); m != nil && m.Drain > 0 && !stuck(d) {
 			moving[d.Host.Node]++
 		}
 		steps = append(steps, s.nextStep(d, now))

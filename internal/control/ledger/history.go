@@ -71,6 +71,7 @@ type Move struct {
 	ToNode    cluster.Node `cbor:",omitempty"`
 	By        string       `cbor:",omitempty"` // who asked; before askersSince, only the latest move keeps it
 	ByUser    bool         `cbor:",omitempty"`
+	Following bool         `cbor:",omitempty"` // an operator's connect asked for it
 	Drain     int          `cbor:",omitempty"` // which of a drain's tries it is, from 1
 	Outcome   Outcome
 	Reason    string `cbor:",omitempty"`
@@ -172,6 +173,9 @@ type RequestMove struct {
 	To       cluster.Site
 	ToNode   cluster.Node
 	Token    pki.TokenID `cbor:",omitzero"` // of who asks
+
+	// Following means that it is no decision of the one who asks, and so gives way to a pin.
+	Following bool `cbor:",omitempty"`
 }
 
 func (c RequestMove) apply(t *txn) error {
@@ -181,6 +185,9 @@ func (c RequestMove) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if err := t.errIfLost(c.To); err != nil {
 			return err
+		}
+		if c.move(t).Following && d.Pin != nil {
+			return fmt.Errorf("desktop %s %w", d.Name, ErrPinned)
 		}
 		if c.To == t.Site && c.ToNode != "" && c.ToNode != d.Host.Node {
 			if err := t.targets(d, c.ToNode); err != nil {
@@ -198,7 +205,10 @@ func (c RequestMove) apply(t *txn) error {
 }
 
 func (c RequestMove) move(t *txn) Move {
-	return Move{ID: c.ID, From: t.Site, To: c.To, ToNode: c.ToNode, By: t.actor, ByUser: !c.Token.IsOperator(), Requested: t.now}
+	return Move{
+		ID: c.ID, From: t.Site, To: c.To, ToNode: c.ToNode, By: t.actor, ByUser: !c.Token.IsOperator(), Requested: t.now,
+		Following: c.Following && c.Token.IsOperator() && t.Guarded(),
+	}
 }
 
 // A lateMove is a request that a later one has overtaken. It is recorded before that one, as superseded.
@@ -294,11 +304,15 @@ type RecordStall struct {
 	Name   string
 	Length time.Duration
 	Cause  string
+	Ended  time.Time `cbor:",omitzero"` // which may be long before the entry
 }
 
 func (c RecordStall) apply(t *txn) error {
+	if c.Ended.IsZero() || !t.Guarded() {
+		c.Ended = t.now
+	}
 	return t.edit(c.Name, func(d *Desktop) error {
-		t.stall(&d.History, Stall{Ended: t.now, Length: c.Length, Cause: c.Cause})
+		t.stall(&d.History, Stall{Ended: c.Ended, Length: c.Length, Cause: c.Cause})
 		return nil
 	})
 }

@@ -50,7 +50,7 @@ type Pin struct {
 	Since      time.Time
 }
 
-// SetPin pins or unpins a desktop. Pinning cancels a move that the user asked for.
+// SetPin pins or unpins a desktop. Pinning cancels a move that the user asked for, or anyone's connect.
 type SetPin struct {
 	Name       string
 	Pinned     bool
@@ -61,7 +61,9 @@ func (c SetPin) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if d.Pin = nil; c.Pinned {
 			d.Pin, d.Hints = &Pin{By: c.By, Reason: c.Reason, Since: t.now}, nil
-			d.endUsersMove(t.now, "the desktop "+ErrPinned.Error())
+			if m := d.Pending(); m != nil && (m.ByUser || m.Following) {
+				d.end(t.now, Cancelled, "the desktop "+ErrPinned.Error())
+			}
 		}
 		return nil
 	})

@@ -90,6 +90,9 @@ type Config struct {
 	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
 	Remaining func(name string) (bytes int64, ok bool)
 
+	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
+	Stuck func(name string) bool
+
 	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
 	Admitted func()
 

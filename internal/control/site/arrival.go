@@ -65,6 +65,9 @@ type Image struct {
 	Report  ledger.Report // with both sides' checksums
 	WarmUp  time.Duration // how long after its resume the guest may still be silent
 
+	// Warmed, unless it is nil, blocks until the resumed guest has got going, and returns when that was, or zero if it cannot tell.
+	Warmed func() clock.Time
+
 	// Settled is called when the attempt has closed. Until then the image must not be changed,
 	// and the machine is the agent's. It stays so if the desktop has moved.
 	Settled func(moved bool)
@@ -246,7 +249,7 @@ func (v *arrival) settle() {
 	moved := v.ran || d.record.Presence == ledger.Resident && d.record.Epoch == v.epoch
 	switch {
 	case moved && !v.ran:
-		v.report(d.now().Sub(v.verified))
+		v.report(v.verified)
 	case !moved && d.machine != nil && d.machine == image.Machine:
 		d.machine.Lease(0)
 		d.machine.SetEpoch(0)
@@ -255,13 +258,27 @@ func (v *arrival) settle() {
 	image.Settled(moved)
 }
 
-// report closes the attempt as MOVED, with the move's figures.
-func (v *arrival) report(freeze time.Duration) {
-	d, report := v.d, v.image.Report
-	d.log.Info("arrived", "epoch", v.epoch, "freeze", freeze)
-	report.Freeze = freeze
-	d.Propose(ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true, Report: &report}, nil)
-	d.stalled(freeze, inDoubt)
+// report closes the attempt as MOVED, with the move's figures. Those of a guest that has to get going follow once it has.
+func (v *arrival) report(frozeAt clock.Time) {
+	d, report, resumed := v.d, v.image.Report, v.d.now()
+	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
+	var warmed clock.Time
+	measure := func() {
+		report.Freeze, closing.Report = max(warmed, resumed).Sub(frozeAt), &report
+		d.log.Info("arrived", "epoch", v.epoch, "freeze", report.Freeze)
+		d.Propose(closing, nil)
+		if resumed.Sub(frozeAt) > handoff.MaxFreeze {
+			d.stalled(report.Freeze, inDoubt)
+		} else {
+			d.stalled(report.Freeze, "its emulator was slow to get it going after a move")
+		}
+	}
+	if v.image.Warmed == nil {
+		measure()
+		return
+	}
+	d.Propose(closing, nil)
+	d.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure)
 }
 
 // The methods below make an arrival a handoff.DestinationPort.
@@ -295,5 +312,5 @@ func (v *arrival) LogOpen() {
 func (v *arrival) Run(frozeAt clock.Time) {
 	v.ran = true
 	v.d.reconcile()
-	v.report(v.d.now().Sub(frozeAt))
+	v.report(frozeAt)
 }

@@ -9,13 +9,18 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// maxRecording is how many stalls a node offers the ledger at a time.
-const maxRecording = 32
+const (
+	// maxRecording is how many stalls a node offers the ledger at a time.
+	maxRecording = 32
+
+	// maxWaiting is how many stalls of one desktop wait apart. A further one is joined to the last of its cause, with the time between them.
+	maxWaiting = 64
+)
 
 // A stallQueue holds the stalls that the ledger has yet to be told of.
 //
-// What stalls one desktop mostly stalls all of a node's, and the cause is often a ledger that cannot keep up. So a desktop has
-// at most one stall of each cause waiting, the longest, and the queue is recorded only as fast as the ledger takes it.
+// What stalls one desktop mostly stalls all of a node's, and the cause is often a ledger that cannot keep up. So the queue
+// is recorded only as fast as the ledger takes it, and stalls of one cause that overlap, which are one stop, are joined.
 type stallQueue struct {
 	order     []string // of desktops; it may name some that have nothing waiting
 	waiting   map[string][]ledger.RecordStall
@@ -30,11 +35,13 @@ func (q *stallQueue) add(s ledger.RecordStall) {
 	if len(own) == 0 {
 		q.order = append(q.order, s.Name)
 	}
-	if i := slices.IndexFunc(own, func(other ledger.RecordStall) bool { return other.Cause == s.Cause }); i >= 0 {
-		own[i].Length = max(own[i].Length, s.Length)
-	} else {
-		q.waiting[s.Name] = append(own, s)
+	for i, other := range slices.Backward(own) {
+		if gap := s.Ended.Sub(other.Ended); other.Cause == s.Cause && (gap <= s.Length || len(own) >= maxWaiting) {
+			own[i].Length, own[i].Ended = max(other.Length+gap, s.Length, other.Length), s.Ended
+			return
+		}
 	}
+	q.waiting[s.Name] = append(own, s)
 }
 
 // stalled records a stop that has just ended, if it broke the limit.
@@ -42,7 +49,7 @@ func (d *desktop) stalled(length time.Duration, cause string) {
 	if length <= handoff.MaxFreeze {
 		return
 	}
-	d.stalls.add(ledger.RecordStall{Name: d.name, Length: length, Cause: cause})
+	d.stalls.add(ledger.RecordStall{Name: d.name, Length: length, Cause: cause, Ended: d.cfg.Loop.Wall()})
 	if d.departure != nil || d.arrival != nil { // the record is about to change sites
 		d.recordStalls(d.name)
 	}

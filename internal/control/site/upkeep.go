@@ -24,6 +24,7 @@ type (
 )
 
 // The order runner carries out operators' standing orders. All that it needs is in the ledger. Every node keeps the alarms, and the leader acts.
+// So does a host whose drain's moves are stuck, for its own desktops, since the leader does not know.
 type orderRunner struct {
 	*Agent
 	draining, telling *loop.Alarm
@@ -48,20 +49,36 @@ func (s *orderRunner) follow() {
 
 func (s *orderRunner) drain() {
 	defer s.follow()
-	if _, leading := s.member.Leading(); !leading || s.proposals > 0 || !s.Current() {
+	_, leading := s.member.Leading()
+	if s.proposals > 0 || !s.Current() || !leading && !s.anyStuck() {
 		return
 	}
 	// A drained node is about to be stopped, which should cost the site no election.
 	nodes := s.cfg.Roster.Nodes(s.site())
-	if i := slices.IndexFunc(nodes, s.mayLead); i >= 0 && s.ledger.Draining(s.cfg.Self.Node) {
+	if i := slices.IndexFunc(nodes, s.mayLead); i >= 0 && leading && s.ledger.Draining(s.cfg.Self.Node) {
 		s.member.HandOver(nodes[i])
 	}
-	for _, step := range s.ledger.Evacuation(s.cfg.Loop.Wall()) {
-		if step.Due {
+	for _, step := range s.ledger.EvacuationPast(s.cfg.Loop.Wall(), s.stuck) {
+		if step.Due && (leading || step.Presence == ledger.Resident && step.HostedBy(s.cfg.Self)) {
 			s.proposals++
 			s.Propose(ledger.Evacuate{Name: step.Name, MoveID: fmt.Sprintf("drain-%012x", s.cfg.Rand.Uint64()>>16)}, func(error) { s.proposals-- })
 		}
 	}
+}
+
+// stuck reports whether this node carries out a drain's move of the desktop to another site, which cannot send.
+func (s *orderRunner) stuck(d *ledger.Desktop) bool {
+	m := d.Pending()
+	return m != nil && m.Drain > 0 && m.To != s.site() && d.HostedBy(s.cfg.Self) && s.cfg.Stuck != nil && s.cfg.Stuck(d.Name)
+}
+
+func (s *orderRunner) anyStuck() bool {
+	for _, d := range s.desktops {
+		if s.stuck(d.record) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *orderRunner) mayLead(node cluster.Node) bool {

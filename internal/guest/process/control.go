@@ -46,6 +46,7 @@ type controlPage struct {
 	why     [512]byte     // that was, padded with zeros; written before unsaved or putOff
 	putOff  atomic.Uint32 // the last request for a checkpoint for which it has not stopped
 	stop    atomic.Int64  // how long the last checkpoint took, as a time.Duration
+	warmed  atomic.Int64  // when an arriving guest had got going, as a clock.Time
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.
@@ -163,6 +164,15 @@ func (c Control) PowerOff() {
 
 // Stopped says how long a checkpoint has taken.
 func (c Control) Stopped(length time.Duration) { c.stop.Store(int64(length)) }
+
+// Warmed says when an arriving guest had got going. The first call counts.
+func (c Control) Warmed(at clock.Time) {
+	c.warmed.CompareAndSwap(0, int64(at))
+	c.bell.ring()
+}
+
+// WarmedAt returns that time, or zero.
+func (c Control) WarmedAt() clock.Time { return clock.Time(c.warmed.Load()) }
 
 // Attend calls do if the daemon is waiting for the request, and answers if that succeeds or puts a checkpoint off.
 func (c Control) Attend(e Request, do func() error) error {

@@ -39,7 +39,8 @@ type Guest interface {
 	// Takes reports whether the guest's release has a request.
 	Takes(e Request) bool
 
-	// AwaitPowerOff and LastStop are guest.Emulator's.
+	// These are guest.Emulator's.
+	AwaitWarmUp(ctx context.Context) (clock.Time, error)
 	LastStop() time.Duration
 	AwaitPowerOff(ctx context.Context) error
 }
@@ -253,6 +254,11 @@ func (p *process) PoweredOff() (off bool) {
 
 func (p *process) AwaitPowerOff(ctx context.Context) error {
 	return p.await(ctx, func(c Control) (bool, error) { return c.off.Load() != 0, nil })
+}
+
+func (p *process) AwaitWarmUp(ctx context.Context) (at clock.Time, err error) {
+	err = p.await(ctx, func(c Control) (bool, error) { at = c.WarmedAt(); return at != 0, nil })
+	return at, err
 }
 
 // await asks done whenever the guest may have answered.

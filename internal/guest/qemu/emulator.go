@@ -160,6 +160,15 @@ func (e *emulator) aside(use func()) {
 	}
 }
 
+// busy reports whether aside would do nothing.
+func (e *emulator) busy() bool {
+	if !e.asking.TryLock() {
+		return true
+	}
+	e.asking.Unlock()
+	return false
+}
+
 func (e *emulator) pressPowerButton() error {
 	e.aside(func() { _ = e.monitor.Execute("system_powerdown", nil, nil) }) // it fails only as QEMU ends
 	return nil

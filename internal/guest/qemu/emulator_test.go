@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
@@ -53,4 +55,14 @@ func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
 	var stored strings.Builder
 	require.NoError(t, d.replay(&stored, func([]byte) {}))
 	require.Equal(t, "whole", stored.String())
+}
+
+func TestAPressOfThePowerButtonWaitsForTheMonitor(t *testing.T) {
+	// It has no control page, so it could not answer the request without a panic.
+	v := &supervisor{qemu: new(emulator), control: process.Control{}}
+	release := make(chan struct{})
+	v.qemu.aside(func() { <-release })
+	require.NoError(t, v.attendPowerButton())
+	close(release)
+	require.Eventually(t, func() bool { return !v.qemu.busy() }, time.Minute, time.Millisecond)
 }

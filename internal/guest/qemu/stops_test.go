@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
@@ -37,9 +38,27 @@ func TestThePowerButtonDoesNotKeepAGuestThatWaitsForItsDiskFromPausing(t *testin
 	r.stalled.Store(true)
 	v.says("restarting", 1)
 	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) { // nothing shows when QEMU has begun to wait
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		require.NoError(t, v.PressPowerButton(ctx))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if err := v.PressPowerButton(ctx); err != nil { // a press waits for the one before
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
 		cancel()
 	}
 	v.pause()
+}
+
+func TestAnArrivingGuestSaysWhenItHasGotGoing(t *testing.T) {
+	v := newRig(t, process.TrackAuto).running(`echo read''y`)
+	v.says("ready", 1)
+	v.pause()
+	next := v.successor() // which is idle, and writes nothing to its console
+	require.NoError(t, next.Restore(t.Context()))
+	resumed := clock.Now()
+	next.run()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	at, err := next.AwaitWarmUp(ctx)
+	require.NoError(t, err)
+	require.Greater(t, at, resumed)
+	t.Log(at.Sub(resumed))
 }

@@ -34,6 +34,9 @@ type supervisor struct {
 	users   *users
 	wake    nudger
 	time    timekeeper
+	warmUp  warmUp
+	pollAt  clock.Time // of warmUp
+	said    uint64     // by the console, when the guest arrived
 
 	awaited bool // QEMU is waiting for its devices
 	running bool
@@ -84,7 +87,7 @@ func Main() error {
 
 func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *supervisor, err error) {
 	v = &supervisor{spec: s, control: shell.Control, reserve: reserveIn(shell.Mapping.Bytes), wake: newNudger(), awaited: s.Config.Arriving}
-	v.fence.control, v.fence.changed = shell.Control, newNudger()
+	v.fence.control, v.fence.changed, v.warmUp.control = shell.Control, newNudger(), shell.Control
 	if v.users, err = newUsers(s, v.reserve, shell, v.wake.nudge); err != nil {
 		return nil, err
 	}
@@ -145,9 +148,32 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 	case p.MayRun() && !v.running:
 		return 0, v.run(p)
 	case p.MayRun():
-		return v.users.serve(p.Now), v.control.Attend(process.PressPowerButton, v.qemu.pressPowerButton)
+		err := v.attendPowerButton()
+		return min(v.users.serve(p.Now), v.followWarmUp(p.Now)), err
 	}
 	return time.Hour, nil
+}
+
+// attendPowerButton leaves the request standing while the monitor is in use.
+func (v *supervisor) attendPowerButton() error {
+	if v.qemu.busy() {
+		return nil
+	}
+	return v.control.Attend(process.PressPowerButton, v.qemu.pressPowerButton)
+}
+
+// followWarmUp returns how long to wait before the next call.
+func (v *supervisor) followWarmUp(now clock.Time) time.Duration {
+	if !v.spec.Config.Arriving || v.control.WarmedAt() != 0 {
+		return time.Hour
+	}
+	if v.reserve.console.said != v.said {
+		v.control.Warmed(clock.Now())
+	} else if now >= v.pollAt {
+		v.pollAt = now.Add(warmUpPoll)
+		v.qemu.aside(func() { v.warmUp.poll(v.qemu) })
+	}
+	return max(v.pollAt.Sub(now), 0)
 }
 
 func (v *supervisor) run(p process.Permit) error {
@@ -200,7 +226,7 @@ func (v *supervisor) restore(ctx context.Context) error {
 	if !v.awaited {
 		return errors.New("only an arriving guest can be restored, and only once")
 	}
-	v.awaited = false
+	v.awaited, v.said = false, v.reserve.console.said
 	if v.reserve.model > networkedModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
 	}

@@ -79,10 +79,7 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 	var epoch cluster.Epoch
 	var record *ledger.Desktop
 	d.site.Do(func() { epoch, record = d.site.Agent.Hosting(name).Epoch, d.site.Agent.State().Desktop(name) })
-	if epoch == 0 {
-		return fmt.Errorf("desktop %s is %w", name, ledger.ErrNotHere)
-	}
-	if err := d.errIfUsed(record, seen); err != nil {
+	if err := cmp.Or(errIfUnsettled(record, epoch), d.errIfUsed(record, seen)); err != nil {
 		return err
 	}
 	var watching sync.WaitGroup
@@ -101,6 +98,18 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 	end()
 	watching.Wait()
 	return cmp.Or(refusal, err)
+}
+
+// errIfUnsettled refuses a record that is not of the epoch in which this node owns the desktop.
+// Between OPEN and the verdict it is still the standby's, and says nothing true of the guest.
+func errIfUnsettled(r *ledger.Desktop, owned cluster.Epoch) error {
+	switch {
+	case owned == 0:
+		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrNotHere)
+	case r.Epoch != owned || r.Presence != ledger.Resident:
+		return fmt.Errorf("desktop %s is %w", r.Name, ledger.ErrBusy)
+	}
+	return nil
 }
 
 // errIfUsed refuses the disk of a resident whose guest uses it, or may have since it was seen.

@@ -32,9 +32,22 @@ func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
 			}
 		}
 	})
-	id := request(d, south)
+	const id = "m1"
+	require.Regexp(t, `checksums +DIFFER`, w.must("move", "alice", "south", "--id", id))
 	w.alarm(south, "memory that was not the source's.*: alice")
 	require.Regexp(t, `checksums +DIFFER`, w.must("move", "watch", "alice"))
 	require.Contains(t, d.follow(id).GetReason(), "missed a write")
 	require.Contains(t, w.must("events", "--action", "move.mismatch"), "alice")
+}
+
+func TestAMoveSaysThatItsChecksumsMatchOnlyAfterTheFullHash(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("alice", light())
+	source := d.host()
+	w.must("move", "alice", "south")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, `checksums +match\n`, w.on("south/1").run("move", "watch", "alice").stdout)
+	})
+	w.hit(w.KillDaemon, source)
+	require.Contains(t, w.on("south/1").must("move", "watch", "alice"), "has not confirmed")
 }

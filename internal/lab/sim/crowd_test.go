@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,6 +49,28 @@ func TestStallsThatWaitForTheLedgerAreMerged(t *testing.T) {
 		require.Less(s, recorded, stalls/20)
 		require.Equal(s, time.Second+stalls*time.Millisecond, longest)
 		s.neverRebooted()
+	})
+}
+
+func TestSeparateStallsThatWaitForTheLedgerAreEachRecorded(t *testing.T) {
+	play(t, func(s stage) {
+		const cause, stalls, length = "starved", 5, 600 * time.Millisecond
+		hurry, agent := s.slowLedger(), s.node("a/1").daemon.agent
+		for i := range 80 { // of another cause, which fill the ledger's queue
+			agent.Stalled(time.Second, fmt.Sprint(i))
+		}
+		for range stalls {
+			s.run(length + 10*time.Millisecond)
+			agent.Stalled(length, cause)
+		}
+		hurry()
+		var recorded []time.Duration
+		for e := range agent.State().Events.Backward {
+			if e.Action == ledger.ActionStalled && e.Detail == cause {
+				recorded = append(recorded, e.Length)
+			}
+		}
+		require.Equal(s, slices.Repeat([]time.Duration{length}, stalls), recorded)
 	})
 }
 

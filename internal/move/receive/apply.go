@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -146,7 +147,7 @@ func (in *intake) seal(ctx context.Context, s protocol.Seal) (settled <-chan boo
 		left[protocol.Memory] = guest.Tree()
 		image.Machine, sums.Memory = guest, left[protocol.Memory].Root()
 		if guest.Emulator() != nil {
-			image.WarmUp = emulatorWarmUp
+			image.WarmUp, image.Warmed = emulatorWarmUp, func() clock.Time { return awaitWarmUp(guest.Emulator()) }
 		}
 	}
 	if image.Report.Destination = sums; sums == s.Report.Source {

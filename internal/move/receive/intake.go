@@ -181,7 +181,7 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 func (in *intake) open(ctx context.Context) (err error) {
 	defer in.reassure()()
 	in.image, err = in.Depot.Image(ctx, in.hello.Spec.Layers, in.from.Site())
-	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) {
+	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) || errors.Is(err, image.ErrTooLarge) {
 		return protocol.Refuse("%s cannot get the desktop's image: %v", in.Self, err)
 	} else if err != nil {
 		return err

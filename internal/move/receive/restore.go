@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
@@ -12,6 +13,17 @@ import (
 
 // emulatorWarmUp is kept free in a freeze for an emulator, which must translate the guest's code afresh.
 const emulatorWarmUp = 100 * time.Millisecond
+
+// awaitWarmUp is site.Image.Warmed. A guest that has not got going when the wait ends has been silent until then.
+func awaitWarmUp(e guest.Emulator) clock.Time {
+	ctx, cancel := context.WithTimeout(context.Background(), guest.WarmsUpWithin)
+	defer cancel()
+	at, err := e.AwaitWarmUp(ctx)
+	if err != nil {
+		return clock.Now()
+	}
+	return at
+}
 
 // restoreWithin keeps an emulator that hangs from holding its session for ever.
 const restoreWithin = 5 * time.Second

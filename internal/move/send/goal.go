@@ -24,6 +24,7 @@ type goal struct {
 	first bool    // of the desktop's goals, so the shadow follows this one
 	held  string  // why nothing may be sent for now
 	asker policy.Asker
+	roams bool // it is a drain's move, and other sites would do
 
 	prospect policy.Prospect // when copying ahead
 }
@@ -41,7 +42,8 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		held = cmp.Or(held, err.Error())
 	}
 	if m := record.Pending(); m != nil {
-		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m)}}
+		roams := m.Drain > 0 && m.To != state.Site && len(state.Drains[ledger.WholeSite].To) > 1
+		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m), roams: roams}}
 	}
 	if state.SlowPort(record.Host.Node) {
 		held = cmp.Or(held, "its host has a slow port")

@@ -44,15 +44,26 @@ func (m *migration) run(ctx, turn context.Context) error {
 	s.retries.Lacks(t.plan.lacking)
 	s.tracker.copying(t.replicas, m.whole())
 	defer s.source.Hurry(false)
+	full := s.mover.hashes.expect(s.source.Record.Name, t.goal.move)
+	hashed := sync.OnceFunc(func() { close(full.done) })
+	defer hashed()
 	if err := m.drive(ctx); err != nil {
 		return err
 	}
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
 	t.session.Part()
-	if s.source.Guest() != nil {
-		if err := s.source.Leave(s.mover.ctx, t.goal.move, s.mirror.Scanned()[protocol.Memory]); err != nil {
-			s.log.Error("cannot audit the memory that the desktop left, or keep it", "error", err)
-		}
+	if s.source.Guest() == nil {
+		full.root = new(page.Hash) // as its checksum of no memory is
+		return nil
+	}
+	actual, err := s.source.Audit(t.goal.move, s.mirror.Scanned()[protocol.Memory])
+	if err == nil {
+		full.root = new(actual.Root())
+		hashed()
+		err = s.source.Leave(s.mover.ctx, actual)
+	}
+	if err != nil {
+		s.log.Error("cannot audit the memory that the desktop left, or keep it", "error", err)
 	}
 	return nil
 }

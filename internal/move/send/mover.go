@@ -66,6 +66,8 @@ type Mover struct {
 	// its session afterwards. Any others queue as first visits, and try again when they are next sized.
 	inquiries *rate.Limiter
 
+	hashes fullHashes
+
 	mu       sync.Mutex
 	desktops map[string]*desktop
 	origins  map[string]origin

@@ -26,6 +26,7 @@ type Progress struct {
 	MoveID string
 	Stage  Stage
 	Reason string // what last held it up
+	Stuck  bool   // on that, and not on its turn for the link
 
 	Round     int
 	Pauses    int
@@ -62,6 +63,7 @@ type tracker struct {
 	progress  Progress
 	requested time.Time
 	paused    bool // the reason is that the receiver's site is
+	stuck     bool // a transfer has broken off, and none has had a session since
 
 	flow   *uplink.Flow  // of the move's transfer, if one is under way
 	began  time.Time     // when it took up the move
@@ -73,7 +75,7 @@ func (t *tracker) reset(g goal) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.progress, t.requested, t.paused, t.flow = Progress{MoveID: g.move, Time: ledger.Timeline{HeldBy: g.held}}, g.since, false, nil
-	t.queued = uplink.Queued{}
+	t.queued, t.stuck = uplink.Queued{}, false
 }
 
 // update changes the progress, and returns it.
@@ -115,13 +117,15 @@ func (t *tracker) hold(reason string) { t.update(func(p *Progress) { p.Time.Held
 
 // broke notes why a transfer has ended early.
 func (t *tracker) broke(reason string, paused bool) {
-	t.update(func(p *Progress) { p.Stage, p.Reason, p.Time.HeldBy, t.paused = Waiting, reason, reason, paused })
+	t.update(func(p *Progress) {
+		p.Stage, p.Reason, p.Time.HeldBy, t.paused, t.stuck = Waiting, reason, reason, paused, true
+	})
 }
 
 // copying notes that the move has a session.
 func (t *tracker) copying(destination []cluster.Node, whole int64) {
 	t.update(func(p *Progress) {
-		if p.Stage, p.Destination, p.Whole = Copying, destination, whole; t.paused {
+		if p.Stage, p.Destination, p.Whole, t.stuck = Copying, destination, whole, false; t.paused {
 			p.Reason, t.paused = "", false
 		}
 	})
@@ -146,7 +150,7 @@ func (t *tracker) describe(held string) Progress {
 	defer t.mu.Unlock()
 	p := t.progress
 	p.Time, _ = t.timeline()
-	if held != "" {
+	if p.Stuck = t.stuck || held != ""; held != "" {
 		p.Stage, p.Reason = Waiting, held
 		return p
 	}
@@ -155,7 +159,8 @@ func (t *tracker) describe(held string) Progress {
 	}
 	if s := t.flow.Status(); s.Known {
 		// A move that has yet to learn what its receiver holds has only a nominal size, and so no true place or forecast.
-		if p.LinkRate = s.Capacity; s.Bytes != policy.InquiryBytes {
+		// Nor has one that waits for its receiver.
+		if p.LinkRate = s.Capacity; s.Bytes != policy.InquiryBytes && !t.stuck && (p.Stage != Waiting || s.Rate == 0) {
 			p.Place, p.Arrival = s.Place, s.Wait+policy.OnLink(s.Bytes, s.Capacity)+p.Freeze
 		}
 		if s.Rate == 0 {

@@ -47,6 +47,7 @@ type sender struct {
 	churn   churnMeter
 
 	shortfall   policy.Shortfall
+	detour      policy.Detour
 	checkpoints policy.Checkpoints
 	unanswered  time.Duration // by the guest's emulator, in the transfers before this one
 
@@ -125,7 +126,7 @@ func (s *sender) run() {
 	for wait := time.Duration(0); s.rest(wait); {
 		g, err := s.transfer()
 		if err == nil || g.move != last.move {
-			s.retries, s.shortfall = policy.Retries{}, policy.Shortfall{}
+			s.retries, s.shortfall, s.detour = policy.Retries{}, policy.Shortfall{}, policy.Detour{}
 			s.route.Relent()
 		}
 		switch last = g; {
@@ -160,7 +161,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		return s.retries.Refresh(time.Now(), failure, sent)
 	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
-	if giveUp { // if the ledger is busy, the move is tried again and ends later
+	if giveUp || g.roams && s.detour.Due(time.Now(), sent) { // if the ledger is busy, the move is tried again and ends later
 		s.log.Warn("a move has ended without arriving", "move", g.move, "reason", err)
 		_ = s.mover.cfg.Site.Apply(s.ctx, ledger.EndMove{Name: s.source.Record.Name, ID: g.move, Outcome: outcome, Reason: err.Error(), Report: s.report()})
 		return wait

@@ -101,11 +101,9 @@ func (t *transfer) queue(ctx context.Context, ready func(policy.Status) bool) er
 		case status.Known:
 			t.heard = time.Now()
 		case time.Since(t.heard) > patience:
+			keeper, _ := t.sender.route.Keeper() // which it has found before
 			t.sender.route.Forget()
-			if node := t.sender.route.Named(); node != "" {
-				return fmt.Errorf("no answer from %s, which may be down, or from a scheduler of the link to it", node)
-			}
-			return fmt.Errorf("the link to %s has no scheduler that answers", t.sender.to.site)
+			return fmt.Errorf("no answer from %s, which may be down, or from a scheduler of the link to it", keeper)
 		}
 		var broken <-chan struct{}
 		if t.session != nil {

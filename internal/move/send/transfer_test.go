@@ -63,3 +63,17 @@ func TestAWaitForTheLinkBringsAMoveNoNearerToFailing(t *testing.T) {
 	_, giveUp = retries.Move(broke.Add(2*giveUpAfter), policy.Broken, 0)
 	require.True(t, giveUp)
 }
+
+func TestAMoveThatWaitsForItsReceiverForecastsNoArrival(t *testing.T) {
+	tr := newTransfer(t)
+	tr.want(policy.Need{Class: policy.MoveClass, Bytes: 1 << 30})
+	_, err := tr.flow.Await(t.Context())
+	require.NoError(t, err)
+	tracker := &tr.sender.tracker
+	tracker.broke("b/1 cannot write to its disk", false)
+	tracker.follow(tr.flow)
+	require.Zero(t, tracker.describe("").Arrival)
+	require.True(t, tracker.describe("").Stuck)
+	tracker.copying(nil, 1)
+	require.False(t, tracker.describe("").Stuck)
+}

@@ -187,12 +187,12 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 	return err
 }
 
-// Leave follows a move away. It audits the paused memory in full against the tree that the cutover
-// checked, since a tree misses what the tracker missed, and leaves that memory behind as a standby.
-func (s *Source) Leave(ctx context.Context, moveID string, sent *hashtree.Tree) error {
+// Audit follows a move away. It hashes the paused memory in full, and reports it if the tree that the cutover
+// checked differs, since a tree misses what the tracker missed.
+func (s *Source) Audit(moveID string, sent *hashtree.Tree) (*hashtree.Tree, error) {
 	actual, err := s.guest.Audit()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if actual.Root() != sent.Root() {
 		s.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", s.Record.Name, "move", moveID)
@@ -200,6 +200,11 @@ func (s *Source) Leave(ctx context.Context, moveID string, sent *hashtree.Tree) 
 			s.cfg.Site.Agent.ReportMismatch(ledger.Mismatch{Name: s.Record.Name, MoveID: moveID, Memory: actual.Root()})
 		})
 	}
+	return actual, nil
+}
+
+// Leave keeps the memory that has been audited as a standby.
+func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {
 		hashes, content, err := s.read(ctx, protocol.Memory, numbers)
 		if err != nil {

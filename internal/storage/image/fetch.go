@@ -147,11 +147,11 @@ func (r *repair) from(ctx context.Context, dial func() (net.Conn, error)) error 
 			return err
 		}
 	}
-	if ctx.Value(unhurried{}) != nil { // one that a desktop waits for is at least tried
-		var bytes int64
-		for _, span := range r.wanted {
-			bytes += int64(span.Count) * page.Size
-		}
+	var bytes int64
+	for _, span := range r.wanted {
+		bytes += int64(span.Count) * page.Size
+	}
+	if ctx.Value(unhurried{}) != nil || bytes > syncEvery { // a desktop that waits for a little gets it, even below the floor
 		if err := r.writer.room.errIfLacking(bytes); err != nil {
 			return err
 		}

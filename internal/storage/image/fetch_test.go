@@ -234,3 +234,13 @@ func TestASilentSourceIsGivenUp(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestALargeLayerThatCannotFitIsNotBegun(t *testing.T) {
+	source, l := newLibrary(t), newLibrary(t)
+	layers := importDisk(t, source, noise(1, 2*syncEvery/page.Size))
+	l.Limit(func(bytes int64) bool { return bytes == 0 })
+	received, err := ensure(t.Context(), l, layers[0], source.Serve)
+	require.ErrorIs(t, err, ErrTooLarge)
+	require.Less(t, received, int64(syncEvery/8))
+	require.Empty(t, filesIn(t, l))
+}

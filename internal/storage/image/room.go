@@ -8,6 +8,9 @@ import (
 // ErrNoRoom stops a new layer before it takes the space that desktops' writes need.
 var ErrNoRoom = fmt.Errorf("the layer would leave this node too little free disk: %w", syscall.ENOSPC)
 
+// ErrTooLarge is ErrNoRoom before the layer is begun, so that the space which standbys would give up has been counted.
+var ErrTooLarge = fmt.Errorf("%w", ErrNoRoom)
+
 // A Room reports whether the node can spare so many more bytes for layers. It may count space that it would free for them.
 // It is asked about zero bytes as a layer grows, and must then count only what is free.
 type Room func(bytes int64) bool
@@ -16,8 +19,11 @@ type Room func(bytes int64) bool
 func (l *Library) Limit(room Room) { l.room = room }
 
 func (r Room) errIfLacking(bytes int64) error {
-	if r != nil && !r(bytes) {
-		return ErrNoRoom
+	switch {
+	case r == nil || r(bytes):
+		return nil
+	case bytes > 0:
+		return ErrTooLarge
 	}
-	return nil
+	return ErrNoRoom
 }

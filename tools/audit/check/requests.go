@@ -251,7 +251,11 @@ func (t *trial) cutover(r *request, s history.Stop) {
 	joined := slices.ContainsFunc(t.faultsIn(s.Span), func(f history.Fault) bool {
 		return f.Kind == history.Pause && (f.Strikes(s.Came) || f.Strikes(s.Left) && f.From <= s.From)
 	})
-	if told := time.Duration(r.Freeze); told > 0 && (told < s.Length()-grain && !joined || told > s.AtMost.Length()+transit) {
+	most := s.AtMost.Length() + transit
+	if t.Role == history.Linux { // its freeze lasts until the guest has got going, which the control page does not show
+		most = max(most, freezeLimit)
+	}
+	if told := time.Duration(r.Freeze); told > 0 && (told < s.Length()-grain && !joined || told > most) {
 		t.violate(history.Reports, s.From, "%s reports a freeze of %v, but it stopped for %v%s", r.ID, told, s, t.describe(s.Span))
 	}
 }

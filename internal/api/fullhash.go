@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+func (s *server) GetFullHash(ctx context.Context, q *apiv1.GetFullHashRequest) (*apiv1.GetFullHashResponse, error) {
+	_, node, err := parseTarget(s.Roster, q.GetNode())
+	switch {
+	case err != nil:
+		return nil, err
+	case node == "":
+		return nil, invalid("%q is a site, and not the node that the move left", q.GetNode())
+	case node != s.self:
+		return atNode(ctx, s, node, peer.GetFullHash, q)
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	root, pending := s.FullHash(ctx, q.GetName(), q.GetId())
+	answer := &apiv1.GetFullHashResponse{Pending: pending}
+	if root != nil {
+		answer.Memory = root.String()
+	}
+	return answer, nil
+}

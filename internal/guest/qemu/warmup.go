@@ -1,0 +1,103 @@
+package qemu
+
+import (
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest/process"
+)
+
+// A QEMU that has just taken a guest over has translated none of its code. Until it has, the guest's processors
+// are busy and the guest says nothing, so that time counts in the move's freeze. It ends when the guest writes
+// to its console, or else when QEMU has all but stopped translating, which errs on the long side.
+
+const (
+	warmUpPoll = 10 * time.Millisecond
+
+	// A guest is warm once QEMU has translated at most fewBlocks for two polls running. A cold one needs hundreds in each.
+	fewBlocks, calmPolls = 20, 2
+
+	// mostWarmUpWork bounds the processor time that counts. A guest that is starting programs goes on translating, and is not silent.
+	mostWarmUpWork = 160 * time.Millisecond
+)
+
+// A warmUp follows an arriving guest from its first resume. It is used under the emulator's asking.
+type warmUp struct {
+	polled  clock.Time
+	blocks  int
+	worked  map[int]time.Duration // by each of QEMU's threads, at the last poll
+	work    map[int]time.Duration // since the first
+	calm    int                   // polls
+	calmAt  clock.Time            // when those began
+	control process.Control
+}
+
+var translated = regexp.MustCompile(`TB count +(\d+)`)
+
+// poll tells the daemon once the guest is warm. Under KVM, or a QEMU that cannot tell, that is at once.
+func (w *warmUp) poll(e *emulator) {
+	var jit struct {
+		Text string `json:"human-readable-text"`
+	}
+	_ = e.monitor.Execute("x-query-jit", nil, &jit)
+	count := translated.FindStringSubmatch(jit.Text)
+	if count == nil {
+		w.control.Warmed(clock.Now())
+		return
+	}
+	blocks, _ := strconv.Atoi(count[1])
+	if at := w.note(clock.Now(), blocks, threadsOf(e.cmd.Process.Pid)); at != 0 {
+		w.control.Warmed(at)
+	}
+}
+
+// A thread is what the kernel says of one.
+type thread struct {
+	worked   time.Duration
+	runnable bool
+}
+
+// threadsOf leaves out the main thread, which answers the polls.
+func threadsOf(pid int) map[int]thread {
+	threads := map[int]thread{}
+	all, _ := procfs.AllThreads(pid) // with none, the blocks alone decide
+	for _, t := range all {
+		stat, _ := t.Stat()
+		if times, err := t.Schedstat(); err == nil && t.PID != pid {
+			threads[t.PID] = thread{time.Duration(times.RunningNanoseconds), stat.State == "R"}
+		}
+	}
+	return threads
+}
+
+// note returns when the guest became warm, or zero.
+func (w *warmUp) note(now clock.Time, blocks int, threads map[int]thread) clock.Time {
+	if w.worked == nil {
+		w.worked, w.work = map[int]time.Duration{}, map[int]time.Duration{}
+	}
+	var starved bool // a thread that gets no core translates nothing either
+	for id, t := range threads {
+		before, known := w.worked[id]
+		if w.worked[id] = t.worked; !known {
+			continue
+		}
+		if w.work[id] += t.worked - before; w.work[id] >= mostWarmUpWork {
+			return now
+		}
+		starved = starved || t.runnable && t.worked-before < now.Sub(w.polled)/4
+	}
+	switch {
+	case w.polled == 0 || blocks-w.blocks > fewBlocks:
+		w.calm, w.calmAt = 0, now
+	case !starved:
+		w.calm++
+	}
+	if w.polled, w.blocks = now, blocks; w.calm < calmPolls {
+		return 0
+	}
+	return w.calmAt
+}
