@@ -16,6 +16,9 @@ const downAfter = 1200 * time.Millisecond
 type Heartbeat struct {
 	Joined uint64
 	Sick   bool // it cannot write to its disk
+
+	// Lapse is how long ago the node had its last lease before a break, if that break has only just ended.
+	Lapse time.Duration `cbor:",omitempty"`
 }
 
 // The failure detector is how a leader judges its site's nodes. It judges only when its own lease has just been
@@ -29,6 +32,8 @@ type failureDetector struct {
 	renewed   clock.Time
 	listening clock.Time // since when it has led without a break
 	pulses    map[cluster.Node]*pulse
+	lapsed    time.Time  // the date of its last lease before its latest break
+	resumed   clock.Time // when that break ended
 
 	following int // changes to the roster that are on their way into the ledger
 }
@@ -40,14 +45,18 @@ type pulse struct {
 	answered bool // since the leader began to listen
 	vouched  bool // the ledger had it as up at this follower's last renewal
 	judging  bool
+	beat     *Heartbeat // the latest since this node's last break
 }
 
 func (w *failureDetector) leased() {
 	a, now := w.a, w.a.now()
-	w.beat()
 	if w.pulses == nil || a.leasedSince > w.renewed {
-		w.pulses = map[cluster.Node]*pulse{}
+		if w.lapsed = a.stopped; w.pulses != nil {
+			w.lapsed = a.cfg.Loop.Wall().Add(w.renewed.Sub(now))
+		}
+		w.pulses, w.resumed = map[cluster.Node]*pulse{}, now
 	}
+	w.beat()
 	term, leading := a.member.Leading()
 	if !leading || term != w.term || now.Sub(w.renewed) > downAfter/2 {
 		w.term, w.listening = term, now
@@ -65,7 +74,7 @@ func (w *failureDetector) leased() {
 
 func (w *failureDetector) beat() {
 	a := w.a
-	beat, up := Heartbeat{Joined: a.joined, Sick: a.sick()}, a.ledger.Live(a.cfg.Self)
+	beat, up := Heartbeat{Joined: a.joined, Sick: a.sick(), Lapse: w.lapse()}, a.ledger.Live(a.cfg.Self)
 	for _, node := range a.cfg.Roster.Nodes(a.site()) {
 		if node == a.member.Leader() || !up {
 			a.Send(node, beat)
@@ -104,7 +113,7 @@ func (w *failureDetector) heard(node cluster.Node, h Heartbeat) {
 		return
 	}
 	if p := w.pulse(node); p.joined == h.Joined {
-		if p.heard, p.answered = w.a.now(), true; !h.Sick {
+		if p.heard, p.answered, p.beat = w.a.now(), true, &h; !h.Sick {
 			p.well = p.heard
 		}
 	}
@@ -131,7 +140,32 @@ func (w *failureDetector) judge(node cluster.Node) {
 	}
 	p.judging = true
 	a.cfg.Log.Warn("a node's health has changed", "node", node, "health", health, "silent", silent)
-	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: silent, Term: w.term}, func(error) { p.judging = false })
+	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, w.away(node)), Term: w.term}, func(error) { p.judging = false })
+}
+
+func (w *failureDetector) lapse() time.Duration {
+	if w.lapsed.IsZero() || w.a.now().Sub(w.resumed) > 3*downAfter {
+		return 0
+	}
+	return w.a.cfg.Loop.Wall().Sub(w.lapsed)
+}
+
+// away returns for how long a node that this one has not heard has been without a lease, counting any time without a quorum.
+// That decides nothing, but dates a reboot. The site had its last quorum when the last of those that have it now lost their leases.
+func (w *failureDetector) away(node cluster.Node) time.Duration {
+	switch n := w.a.ledger.Nodes[node]; {
+	case w.pulse(node).beat != nil:
+		return 0
+	case n.Health != ledger.Up:
+		return w.a.cfg.Loop.Wall().Sub(n.Heard)
+	}
+	dark := w.lapse()
+	for _, p := range w.pulses {
+		if p.beat != nil {
+			dark = min(dark, p.beat.Lapse)
+		}
+	}
+	return dark
 }
 
 func (w *failureDetector) fitness(node cluster.Node) consensus.Fitness {

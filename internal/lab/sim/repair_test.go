@@ -129,29 +129,30 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 			play(t, func(s stage) { require.InDelta(s, dark+soon, outage(s, crashed...), float64(soon)) })
 		})
 	}
-	t.Run("a host that returns after the others", func(t *testing.T) {
-		var length time.Duration
-		playOn(t, large, 1, func(s stage) {
-			s.d.move("a/4")
-			late := s.runsOn("a/4", 2*soon)
-			s.rest()
-			s.stormy = true
-			var voters []*fault
-			for _, n := range s.site("a") {
-				if f := n.crash(); n != late {
-					voters = append(voters, f)
+	for name, late := range map[string]time.Duration{"a host that returns after the others": soon, "a host that is failed over": 2 * large.failoverAfter} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, large, 1, func(s stage) {
+				s.d.move("a/4")
+				host := s.runsOn("a/4", 2*soon)
+				s.rest()
+				s.stormy = true
+				s.run(soon) // for each node to have probed its disk once
+				var voters []*fault
+				for _, n := range s.site("a") {
+					if f := n.crash(); n != host {
+						voters = append(voters, f)
+					}
 				}
-			}
-			s.run(dark)
-			for _, f := range voters {
-				f.heal()
-			}
-			s.run(soon)
-			s.rest()
-			length = s.d.record.Stalls[len(s.d.record.Stalls)-1].Length
+				s.run(dark)
+				for _, f := range voters {
+					f.heal()
+				}
+				s.run(late)
+				s.rest()
+				require.InDelta(s, dark+min(late, large.failoverAfter), s.d.record.Stalls[len(s.d.record.Stalls)-1].Length, float64(soon))
+			})
 		})
-		openbug.Shows(t, "reboot-length-too-short", func(t openbug.T) { require.Greater(t, length, dark-soon) })
-	})
+	}
 }
 
 func TestDesktopsAreMovedOffASlowPort(t *testing.T) {
