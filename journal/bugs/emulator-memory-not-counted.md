@@ -1,11 +1,13 @@
-# QEMU's own memory is not counted
+# QEMU's own memory was not counted
 
-**Found by** the review of cf2d4c0, from reading.
+**Found by** the review of cf2d4c0.
 
-**How it shows.** Under software emulation each QEMU can take up to 1 GiB for translated code, beside its guest's memory. A node that is full of virtual machines can then run out of RAM.
+**How it showed.** From reading: under software emulation each QEMU could take up to 1 GiB for translated code, beside its guest's memory. A node that was full of virtual machines could then run out of RAM.
 
-**Cause.** Placement charges a desktop its guest's memory alone.
+**Cause.** Placement charged a desktop its guest's memory alone.
 
-**Status** open, and no fix was tried. A charge must go into the desktop's record, so that nodes of both releases place alike, and a site that is full today must still fail a node over after it. Until then, set `memory` lower on such nodes.
+**Fix.** QEMU's translated code is limited to a sixteenth of the guest's memory, from 32 MiB to 1 GiB, and the ledger charges that and 96 MiB for the two programs. The charge goes into the desktop's record as it is created, started or given a standby, from protocol version 3. Charging all at the upgrade was rejected, since a full site would lose the room that it had kept for a failover. So was a field in the spec, which sites of cf2d4c0 would drop.
 
-**Test.** `TestAVirtualMachineIsChargedForItsEmulator`.
+**Cost.** A site takes about 8% fewer virtual machines of 8 GiB, also under KVM, which translates nothing. A guest whose working code outgrows the limit runs slower under emulation, which was not measured. One that runs through the upgrade is charged only after its next move or start. The small guest's two processes had 43 MiB of their own after five moves, against a charge of 128.
+
+**Test.** `TestAVirtualMachineIsChargedForItsEmulator`, and the end of `TestALinuxGuestMovesWithItsConsoleAndItsScreen`.

@@ -90,6 +90,9 @@ type Desktop struct {
 	// In a failover it is the last host, if that reached no other node. The slice is replaced, never changed.
 	Shunned []cluster.Node `cbor:",omitempty"`
 
+	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
+	Overhead int64 `cbor:",omitempty"`
+
 	// Heir is the replica at which memory is kept for a failover.
 	Heir cluster.Node `cbor:",omitempty"`
 

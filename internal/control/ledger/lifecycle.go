@@ -11,6 +11,7 @@ import (
 type Claim struct {
 	Spec
 	Host, Heir cluster.Node
+	Overhead   int64         `cbor:",omitempty"`
 	Expected   cluster.Epoch `cbor:",omitempty"` // as in Create
 	Order      *Event        `cbor:",omitempty"` // which is recorded once the name is granted
 }
@@ -40,7 +41,7 @@ func (c Create) apply(t *txn) error {
 	if err := t.Receives(WholeSite); err != nil {
 		return err
 	}
-	trial := &Desktop{Spec: c.Spec}
+	trial := &Desktop{Spec: c.Spec, Overhead: t.overhead(c.Spec)}
 	if err := t.place(trial, "", trial.memory(), t.storing(c.Spec, 0)); err != nil {
 		return err
 	}
@@ -50,7 +51,7 @@ func (c Create) apply(t *txn) error {
 	if t.Version < revisionsSince {
 		c.Expected = 0
 	}
-	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Expected: c.Expected}
+	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
@@ -100,6 +101,7 @@ func (c Grant) apply(t *txn) error {
 			return nil
 		}
 		d.become(claim.Spec)
+		d.Overhead = claim.Overhead
 		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
 		d.renew(t.Index)
 		t.announce(d)

@@ -58,7 +58,7 @@ func (t *txn) power(d *Desktop, on bool) error {
 	if d.Stopped != on {
 		return nil
 	}
-	d.Stopped, d.Crowded, d.Outage = !on, false, Stall{}
+	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)
 	d.renew(t.Index)
 	switch {
 	case !on || d.Recovering():

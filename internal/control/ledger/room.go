@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 // Each running desktop has an heir: the peer that will run it if its host dies. A node is given a desktop only
@@ -92,7 +93,7 @@ func (s *State) count(d *Desktop, sign int) {
 
 // countClaim is count for a desktop that waits for its name.
 func (s *State) countClaim(c Claim, sign int) {
-	s.hold(succession{c.Host, c.Heir}, pledge{running: int64(sign) * c.MemoryBytes})
+	s.hold(succession{c.Host, c.Heir}, pledge{running: int64(sign) * (c.MemoryBytes + c.Overhead)})
 }
 
 func (s *State) hold(at succession, memory pledge) {
@@ -115,7 +116,15 @@ func (d *Desktop) memory() int64 {
 	if d.Presence == Resident && d.Stopped || d.Attempt.Inbound() && d.Attempt.Stopped {
 		return 0
 	}
-	return d.Spec.MemoryBytes
+	return d.Spec.MemoryBytes + d.Overhead
+}
+
+// overhead returns what a desktop that is admitted now is charged beside its memory.
+func (s *State) overhead(spec Spec) int64 {
+	if !s.Guarded() {
+		return 0
+	}
+	return guest.Overhead(spec.Guest, spec.MemoryBytes)
 }
 
 // homeless reports whether the desktop waits for a node to run on. Its memory is held at its heir meanwhile.

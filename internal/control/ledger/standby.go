@@ -95,7 +95,7 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 		return "", err
 	}
 	t.feed(d, c.Epoch)
-	d.Worth, d.Valued = c.Worth, t.now
+	d.Worth, d.Valued, d.Overhead = c.Worth, t.now, t.overhead(d.Spec)
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // Command names this kind of guest. It is the single argument with which a driver starts the running executable, which must then call Main.
-const Command = "qemu"
+const Command = guest.Emulated
 
 const (
 	mib = 1 << 20

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 // QEMU is started in the guest's folder, with its console as standard input and output, and with these descriptors.
@@ -50,12 +52,16 @@ func (s spec) arguments(cpus int) []string {
 	// With a geometry given, QEMU does not read the disk to guess one, before it has a lease.
 	const heads, sectors = 16, 63
 	cylinders := min(max(s.Config.DiskBytes/512/heads/sectors, 2), 16383)
+	accelerator := s.Accelerator
+	if accelerator == "tcg" {
+		accelerator += fmt.Sprint(",tb-size=", guest.CodeCache(s.Config.MemoryBytes)/mib)
+	}
 	arguments := []string{
 		"-S", "-nodefaults", "-no-user-config", "-display", "none", "-nic", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-machine", "pc-i440fx-7.2,memory-backend=ram,suppress-vmdesc=on",
 		"-global", "PIIX4_PM.disable_s3=1", "-global", "PIIX4_PM.disable_s4=1",
-		"-accel", s.Accelerator, "-cpu", "Nehalem", "-smp", fmt.Sprint(cpus),
+		"-accel", accelerator, "-cpu", "Nehalem", "-smp", fmt.Sprint(cpus),
 		"-m", fmt.Sprintf("%dB", ram),
 		"-object", fmt.Sprintf("memory-backend-file,id=ram,size=%d,share=on,mem-path=/proc/self/fd/%d", ram, ramFD),
 		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d,discard=unmap", diskFD),

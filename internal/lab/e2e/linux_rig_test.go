@@ -56,6 +56,14 @@ type qemu struct {
 	stopped         bool
 }
 
+// privateMemory returns how many bytes a process has that are of no file, and so not its guest's.
+func (w *world) privateMemory(pid int) int64 {
+	_, rest, _ := strings.Cut(string(w.read(filepath.Join("/proc", strconv.Itoa(pid), "status"))), "RssAnon:")
+	kib, err := strconv.ParseInt(strings.Fields(rest)[0], 10, 64)
+	require.NoError(w.t, err)
+	return kib << 10
+}
+
 // qemus asks the kernel, and believes no node.
 func (w *world) qemus() (found []qemu) {
 	folders, _ := filepath.Glob("/proc/[0-9]*")

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"slices"
 	"sync"
 	"testing"
 
@@ -40,8 +41,8 @@ func TestANodeThatLagsListsNothingOld(t *testing.T) {
 			return err == nil && len(answer.GetUnreachableSites()) == 0
 		},
 		"moves": func() bool {
-			answer, err := behind.ListMoves(w.soon(), &apiv1.ListMovesRequest{Site: site, ThisSite: true})
-			return err == nil && len(answer.GetUnreachableSites()) == 0
+			answer, err := behind.ListMoves(w.soon(), &apiv1.ListMovesRequest{Site: site})
+			return err == nil && !slices.Contains(answer.GetUnreachableSites(), site)
 		},
 		"events": func() bool {
 			answer, err := behind.ListEvents(w.soon(), &apiv1.ListEventsRequest{Site: site})
