@@ -129,7 +129,7 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 			play(t, func(s stage) { require.InDelta(s, dark+soon, outage(s, crashed...), float64(soon)) })
 		})
 	}
-	for name, late := range map[string]time.Duration{"a host that returns after the others": soon, "a host that is failed over": 2 * large.failoverAfter} {
+	for name, failedOver := range map[string]bool{"a host that returns after the others": false, "a host that is failed over": true} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, large, 1, func(s stage) {
 				s.d.move("a/4")
@@ -137,6 +137,7 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 				s.rest()
 				s.stormy = true
 				s.run(soon) // for each node to have probed its disk once
+				began := s.now
 				var voters []*fault
 				for _, n := range s.site("a") {
 					if f := n.crash(); n != host {
@@ -147,9 +148,14 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 				for _, f := range voters {
 					f.heal()
 				}
-				s.run(late)
+				if failedOver {
+					s.until("the desktop boots elsewhere", large.failoverAfter+2*soon, func() bool { return s.d.running() != nil })
+				} else {
+					s.run(soon)
+				}
+				outage := s.now - began
 				s.rest()
-				require.InDelta(s, dark+min(late, large.failoverAfter), s.d.record.Stalls[len(s.d.record.Stalls)-1].Length, float64(soon))
+				require.InDelta(s, outage, s.d.record.Stalls[len(s.d.record.Stalls)-1].Length, float64(soon))
 			})
 		})
 	}
