@@ -55,7 +55,13 @@ type mark struct {
 	Action   string    `cbor:"4,keyasint"`
 	Unseen   bool      `cbor:"5,keyasint,omitempty"` // its sender could not reach the site
 	Saw      uint64    `cbor:"6,keyasint,omitempty"` // its Seen.Revision, for a desktop
+
+	// Idle counts the revisions back to the aspect's latest order that started, stopped, deleted, restored or refitted the desktop.
+	Idle uint64 `cbor:"7,keyasint,omitempty"`
 }
+
+// acted reports whether an order for the mark's aspect has had an effect since the desktop was seen.
+func (m mark) acted(since *Seen) bool { return since != nil && m.Revision-m.Idle > since.Revision }
 
 func (o Order) mark(revision uint64) mark {
 	return mark{Revision: revision, Looked: o.Seen.At, Digest: o.digest(), Action: o.Event.Action}
@@ -114,7 +120,7 @@ func (h *History) Revision() (revision uint64) {
 
 // Discontinued reports whether the desktop has been deleted, restored or recovered since it was seen.
 func (h *History) Discontinued(since *Seen) bool {
-	return since != nil && h.Marks[aspectDeletion].Revision > since.Revision
+	return h.Marks[aspectDeletion].acted(since)
 }
 
 // overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.
@@ -170,6 +176,9 @@ func (o Order) apply(t *txn) error {
 	if changes != 0 && o.Seen != nil {
 		m := o.mark(d.Revision() + 1)
 		m.Saw = o.Seen.Revision
+		if now, was := t.Desktop(d.Name), d.Marks[changes]; now.Epoch == d.Epoch && (now.Deletion == nil) == (d.Deletion == nil) {
+			m.Idle = m.Revision - (was.Revision - was.Idle)
+		}
 		t.mark(d.Name, changes, t.keptMark(m))
 	}
 	return nil
@@ -197,7 +206,7 @@ func (t *txn) obey(c Command, e Event) error {
 // keptMark leaves out what some of the site's nodes would drop.
 func (t *txn) keptMark(m mark) mark {
 	if t.Version < GuardedSince {
-		m.Saw = 0
+		m.Saw, m.Idle = 0, 0
 	}
 	return m
 }
@@ -224,8 +233,5 @@ func (t *txn) markRevocation(user string) {
 
 // Handled reports whether the desktop has been started or stopped since it was seen, and whether its hardware has been set.
 func (h *History) Handled(since *Seen) (powered, refitted bool) {
-	if since == nil {
-		return false, false
-	}
-	return h.Marks[aspectPower].Revision > since.Revision, h.Marks[aspectHardware].Revision > since.Revision
+	return h.Marks[aspectPower].acted(since), h.Marks[aspectHardware].acted(since)
 }

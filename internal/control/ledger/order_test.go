@@ -164,3 +164,22 @@ func TestALedgerInTheFirstVersionKeepsNoRevisions(t *testing.T) {
 		require.NotContains(t, string(wire.Append(nil, d)), "Marks")
 	}
 }
+
+func TestAnOrderThatFindsNothingToDoLeavesAnOpenDiskAlone(t *testing.T) {
+	f := annsFixture(t)
+	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
+	opened := f.look(Barrier{}).Seen
+	handled := func() bool {
+		powered, _ := f.Desktop("ann").Handled(opened)
+		return powered
+	}
+	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
+	require.NoError(t, f.give(f.look(Undelete{Name: "ann"})))
+	require.False(t, handled())
+	require.False(t, f.Desktop("ann").Discontinued(opened))
+
+	require.NoError(t, f.give(f.look(SetPower{Name: "ann", On: true})))
+	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
+	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
+	require.True(t, handled(), "it has run meanwhile")
+}
