@@ -111,6 +111,7 @@ type Agent struct {
 	joined uint64     // the index at which this daemon joined; it does nothing before
 	lease  clock.Time // its end
 
+	readers     []reader
 	stopped     time.Time  // as the last daemon left it
 	passed      clock.Time // the end of the lease that was last passed on to the desktops
 	leasedSince clock.Time // without a lapse

@@ -3,19 +3,14 @@ package site
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
-	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
-
-const refreshPoll = 5 * time.Millisecond
 
 // A Handle is how ordinary goroutines use an agent that runs on a real loop.
 type Handle struct {
@@ -80,17 +75,8 @@ func (h *Handle) Read(f func(*ledger.State)) (current bool) {
 }
 
 // Refresh waits until this node's ledger has all that any node's had when it was called, or until the node has lost its lease or ctx ends.
-// A lease that was asked for after the call shows that, and waits for no disk.
 func (h *Handle) Refresh(ctx context.Context) {
-	a, wanted, done := h.Agent, clock.Time(0), false
-	h.Do(func() {
-		wanted = a.now().Add(consensus.Lease)
-		a.member.Renew()
-	})
-	for !done && clock.Sleep(ctx, refreshPoll) == nil {
-		done = true // if the loop has stopped
-		h.Do(func() { done = a.lease >= wanted || !a.Current() })
-	}
+	_ = h.Wait(ctx, func(done func(error)) { h.Agent.refresh(func(bool) { done(nil) }) })
 }
 
 // Record returns what this node's ledger holds for a name.

@@ -77,10 +77,22 @@ func (a *Agent) locate(q Locate) Located {
 	return l
 }
 
+// sought says that there is no such desktop only from a fresh ledger, since the seeker may just have been told of it.
 func (a *Agent) sought(q Locate) {
-	if !a.Current() {
-		return
+	switch {
+	case !a.Current():
+	case a.locate(q).Final:
+		a.refresh(func(fresh bool) {
+			if fresh {
+				a.answer(q)
+			}
+		})
+	default:
+		a.answer(q)
 	}
+}
+
+func (a *Agent) answer(q Locate) {
 	l := a.locate(q)
 	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
 		q.After = l.Epoch

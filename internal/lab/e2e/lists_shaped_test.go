@@ -6,27 +6,59 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
-// A node that is cut off is the slowest of followers, and keeps its lease for two seconds.
-func TestANodeThatLagsListsNothingOld(t *testing.T) {
+// A lag is a follower that is cut off, and so misses an order while it keeps its lease for two seconds.
+type lag struct {
+	*world
+	follower      cluster.Node
+	ahead, behind *client.Client
+	image         string
+}
+
+func newLag(t *testing.T) lag {
 	w := newWorld(t, shaped(100))
-	site := string(north)
-	status, err := w.at("north/1").Status(w.soon(), &apiv1.StatusRequest{Site: site})
+	status, err := w.at("north/1").Status(w.soon(), &apiv1.StatusRequest{Site: string(north)})
 	require.NoError(t, err)
 	leader := cluster.Node(status.GetSites()[0].GetLeader())
 	follower := w.others(leader)[0]
-	ahead, behind := w.at(leader), w.at(follower)
-	listed, err := behind.ListImages(w.soon(), &apiv1.ListImagesRequest{Site: site})
+	behind := w.at(follower)
+	listed, err := behind.ListImages(w.soon(), &apiv1.ListImagesRequest{Site: string(north)})
 	require.NoError(t, err)
-	require.NotEmpty(t, listed.GetImages())
+	return lag{w, follower, w.at(leader), behind, listed.GetImages()[0].GetName()}
+}
 
+// begin removes the image behind the follower's back.
+func (l lag) begin() heal {
+	reconnect := l.hit(l.links().IsolateNode, l.follower)
+	_, err := l.ahead.RemoveImage(l.soon(), &apiv1.RemoveImageRequest{Name: l.image, Site: string(north)})
+	require.NoError(l.t, err)
+	return reconnect
+}
+
+func TestANodeThatLagsBuildsOnNoOldImage(t *testing.T) {
+	l := newLag(t)
+	var creating sync.WaitGroup
+	reconnect := l.begin()
+	creating.Go(func() {
+		_, err := l.behind.CreateDesktop(l.soon(), &apiv1.CreateDesktopRequest{Name: "late", Image: l.image, Site: string(north), MemoryBytes: 16 << 20})
+		assert.ErrorContains(t, err, "no image is named")
+	})
+	reconnect.after(time.Second)
+	creating.Wait()
+}
+
+func TestANodeThatLagsListsNothingOld(t *testing.T) {
+	w, site := newLag(t), string(north)
+	behind := w.behind
 	claimsWhole := map[string]func() bool{
 		"images": func() bool {
 			answer, err := behind.ListImages(w.soon(), &apiv1.ListImagesRequest{Site: site})
@@ -57,9 +89,7 @@ func TestANodeThatLagsListsNothingOld(t *testing.T) {
 		require.True(t, whole(), name)
 	}
 
-	defer w.hit(w.links().IsolateNode, follower)()
-	_, err = ahead.RemoveImage(w.soon(), &apiv1.RemoveImageRequest{Name: listed.GetImages()[0].GetName(), Site: site})
-	require.NoError(t, err)
+	defer w.begin()()
 	var asking sync.WaitGroup
 	for name, whole := range claimsWhole {
 		asking.Go(func() { assert.False(t, whole(), "%s passed an old ledger off as current", name) })

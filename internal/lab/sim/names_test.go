@@ -204,3 +204,19 @@ func TestASiteThatMissedADeclarationOfLossLearnsOfIt(t *testing.T) {
 		})
 	})
 }
+
+func TestANodeThatLagsDeniesNoDesktop(t *testing.T) {
+	playOn(t, config{sites: []int{3}, failoverAfter: defaultFailover}, *plays, func(s stage) {
+		s.stormy = true
+		leader := s.node("a/1").daemon.agent.Leader()
+		behind := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.name != leader })]
+		s.until("the node is current", soon, behind.daemon.agent.Current)
+		cut := behind.unplug()
+		s.order(&order{site: "a", command: ledger.Learn{Sighting: ledger.Sighting{Name: "bob", ID: "b0", Site: "a", Epoch: 1}}})
+		s.run(500 * time.Millisecond)
+		require.True(s, behind.daemon.agent.Current())
+		_, err := s.find(behind, "bob")
+		require.ErrorIs(s, err, site.ErrUnreachable)
+		cut.heal()
+	})
+}

@@ -129,7 +129,7 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 			play(t, func(s stage) { require.InDelta(s, dark+soon, outage(s, crashed...), float64(soon)) })
 		})
 	}
-	for name, failedOver := range map[string]bool{"a host that returns after the others": false, "a host that is failed over": true} {
+	for name, late := range map[string]time.Duration{"a host that returns after the others": soon, "a host that returns once it has been given up": 2 * large.failoverAfter} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, large, 1, func(s stage) {
 				s.d.move("a/4")
@@ -148,11 +148,7 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 				for _, f := range voters {
 					f.heal()
 				}
-				if failedOver {
-					s.until("the desktop boots elsewhere", large.failoverAfter+2*soon, func() bool { return s.d.running() != nil })
-				} else {
-					s.run(soon)
-				}
+				s.run(late)
 				outage := s.now - began
 				s.rest()
 				require.InDelta(s, outage, s.d.record.Stalls[len(s.d.record.Stalls)-1].Length, float64(soon))
