@@ -166,7 +166,7 @@ func TestALedgerInTheFirstVersionKeepsNoRevisions(t *testing.T) {
 }
 
 func TestAnOrderThatFindsNothingToDoLeavesAnOpenDiskAlone(t *testing.T) {
-	f := annsFixture(t)
+	f := annsFixture(t).upgraded()
 	require.NoError(t, f.give(f.look(SetPower{Name: "ann"})))
 	opened := f.look(Barrier{}).Seen
 	handled := func() bool {

@@ -46,10 +46,12 @@ func (l lag) begin() heal {
 
 func TestANodeThatLagsBuildsOnNoOldImage(t *testing.T) {
 	l := newLag(t)
+	create := &apiv1.CreateDesktopRequest{Name: "late", Image: l.image, Site: string(north), MemoryBytes: 16 << 20}
+	require.NoError(t, client.Bind(l.soon(), l.behind, create)) // which may ask another site
 	var creating sync.WaitGroup
 	reconnect := l.begin()
 	creating.Go(func() {
-		_, err := l.behind.CreateDesktop(l.soon(), &apiv1.CreateDesktopRequest{Name: "late", Image: l.image, Site: string(north), MemoryBytes: 16 << 20})
+		_, err := l.behind.CreateDesktop(l.soon(), create)
 		assert.ErrorContains(t, err, "no image is named")
 	})
 	reconnect.after(time.Second)
