@@ -8,10 +8,13 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/node"
+	"github.com/driftdesk/driftdesk/internal/storage/image/source"
 )
 
 func newNodeExportCommand() *cobra.Command {
 	var export node.Export
+	var imageFile string
+	var open func(path string) (*source.Source, error)
 	cmd := &cobra.Command{
 		Use:   "export FOLDER FILE",
 		Short: "Save a disk that a node has set aside to a raw file",
@@ -26,6 +29,14 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			if _, err := os.Stat(export.Folder); err != nil {
 				return err
 			}
+			if imageFile != "" {
+				disk, err := open(imageFile)
+				if err != nil {
+					return err
+				}
+				defer disk.Close()
+				export.Image = disk
+			}
 			f, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 			if err != nil {
 				return err
@@ -38,9 +49,11 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			show.Line(out, "the disk is saved to %s", args[1])
 			if l := got.Label; l != nil {
 				show.Line(out, "it was that of %s%s, a %s guest with %d MiB of memory on image %s", l.Name, either(l.User == "", "", " (user "+l.User+")"), l.Guest, l.MemoryBytes>>20, l.Image)
+			} else {
+				show.Line(out, "the folder has no label, so the image could not be checked, and a disk that was grown ends at its last write: check the file systems on it")
 			}
 			if !got.Whole {
-				show.Line(out, "the copy is damaged, so some blocks may be older than they were: check the file systems on it")
+				show.Line(out, "the copy is damaged or was still being filled, so some blocks may be older than they were: prefer another node's copy, or check the file systems on it")
 			}
 			if got.Rotten > 0 {
 				show.Line(out, "%d of its blocks had rotted, and have the image's content", got.Rotten)
@@ -49,6 +62,7 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 		},
 	}
 	cmd.Flags().StringArrayVar(&export.Layers, "layers", nil, "another `FOLDER` to look for layers in")
-	cmd.Flags().StringVar(&export.Image, "image", "", "a raw `FILE` of the desktop's image, in place of its layers")
+	cmd.Flags().StringVar(&imageFile, "image", "", "the `FILE` that the desktop's image was imported from, in place of its layer")
+	open = diskFileFlag(cmd)
 	return cmd
 }

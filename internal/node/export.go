@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -21,33 +22,44 @@ type Export struct {
 	Folder string   // in a data folder's aside or desktops
 	Layers []string // folders to look for layers in, besides that data folder's
 
-	// Image is a raw disk that stands in for the layers, for a folder that has no label.
-	Image string
+	// Image, unless it is nil, is the disk that the desktop was made from. It stands in for a layer that is missing, or for all if there is no label.
+	Image *image.Source
 }
 
 // Exported says what an Export has found.
 type Exported struct {
 	Label  *site.Label // nil if the folder has none
-	Whole  bool        // its lists of blocks are sound
+	Whole  bool        // its lists of blocks are sound, and it was not catching up
 	Rotten int         // blocks, for which the image's were taken
 }
 
 // To writes the disk to an empty raw file.
 func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
-	if got.Label, err = site.ReadLabel(vfs.OS, e.Folder); err != nil && e.Image == "" {
+	if got.Label, err = site.ReadLabel(vfs.OS, e.Folder); err != nil && e.Image == nil {
 		return got, fmt.Errorf("the folder does not say which image it lies on, so give that with --image: %w", err)
 	}
-	base, size, closeBase, err := e.openBase(got.Label)
+	scratch, err := os.MkdirTemp(filepath.Dir(f.Name()), ".driftdesk-export-") // a library tidies its own folder, and only reads the others
 	if err != nil {
 		return got, err
 	}
-	defer closeBase()
-	overlay, whole, err := site.OpenCopy(vfs.OS, e.Folder, size)
+	defer os.RemoveAll(scratch)
+	base, err := e.openBase(scratch, got.Label)
+	if err != nil {
+		return got, err
+	}
+	overlay, whole, err := site.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
 	if err != nil {
 		return got, err
 	}
 	defer overlay.Close()
 	got.Whole = whole
+	size := base.Size()
+	if got.Label != nil {
+		size = got.Label.DiskBytes
+	}
+	for n, ok := overlay.Next(page.Number(page.Count(size))); ok; n, ok = overlay.Next(n + 1) { // it has been grown
+		size = n.Offset() + page.Size
+	}
 	block := make([]byte, page.Size)
 	for n := page.Number(0); n.Offset() < size && err == nil; n++ {
 		var hashes []page.Hash
@@ -57,9 +69,9 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 			got.Rotten++
 		}
 		if rotten || err == nil && hashes[0] == page.Absent {
-			err = base(n, block)
+			err = base.Read(n, block)
 		}
-		if err == nil && [page.Size]byte(block) != [page.Size]byte{} {
+		if err == nil && !page.IsZero(block) {
 			_, err = f.WriteAt(block, n.Offset())
 		}
 		err = errors.Join(err, ctx.Err())
@@ -67,52 +79,55 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	return got, errors.Join(err, f.Truncate(size))
 }
 
-// openBase returns a reader of the blocks beneath the overlay, and the disk's size.
-func (e Export) openBase(label *site.Label) (read func(page.Number, []byte) error, size int64, done func(), _ error) {
-	if e.Image != "" {
-		return openRaw(e.Image, label)
-	}
+// openBase returns the blocks beneath the overlay. With a label they are always those of its layers, which go by their hashes.
+func (e Export) openBase(scratch string, label *site.Label) (*image.Image, error) {
 	folder, err := filepath.Abs(e.Folder)
 	if err != nil {
-		return nil, 0, nil, err
+		return nil, err
 	}
-	layers := e.Layers
+	folders := e.Layers
 	own := filepath.Join(folder, "..", "..", "layers")
 	if _, err := os.Stat(own); !errors.Is(err, fs.ErrNotExist) {
-		layers = append([]string{own}, layers...)
+		folders = append([]string{own}, folders...)
 	}
-	scratch, err := os.MkdirTemp("", "driftdesk-export-") // a library tidies its own folder, and only reads the others
+	library, err := image.OpenLibrary(scratch, folders...)
 	if err != nil {
-		return nil, 0, nil, err
+		return nil, err
 	}
-	defer os.RemoveAll(scratch)
-	library, err := image.OpenLibrary(scratch, layers...)
-	if err != nil {
-		return nil, 0, nil, err
+	if label == nil {
+		layers, err := importOnto(library, nil, e.Image)
+		if err != nil {
+			return nil, err
+		}
+		return library.Open(layers)
+	}
+	advice := "name a folder that has it with --layers, or give the image with --image"
+	if lacking := slices.IndexFunc(label.Layers, library.Lacks); lacking >= 0 && e.Image != nil {
+		if _, err := importOnto(library, label.Layers[:lacking], e.Image); err != nil {
+			return nil, err
+		}
+		advice = "the file that --image names is not that layer, so name a folder that has it with --layers"
 	}
 	stack, err := library.Open(label.Layers)
 	if err != nil {
-		return nil, 0, nil, fmt.Errorf("%w; name a folder that has it with --layers, or give the image with --image", err)
+		return nil, fmt.Errorf("%w; %s", err, advice)
 	}
-	return stack.Read, label.DiskBytes, func() {}, nil
+	return stack, nil
 }
 
-func openRaw(path string, label *site.Label) (read func(page.Number, []byte) error, size int64, done func(), _ error) {
-	f, err := os.Open(path)
+func importOnto(library *image.Library, parent []page.Hash, disk *image.Source) ([]page.Hash, error) {
+	importer, err := library.Import(disk.Size(), parent)
 	if err != nil {
-		return nil, 0, nil, err
+		return nil, err
 	}
-	if size, err = f.Seek(0, io.SeekEnd); err != nil {
-		return nil, 0, nil, errors.Join(err, f.Close())
-	}
-	if size = int64(page.Count(size)) * page.Size; label != nil {
-		size = label.DiskBytes
-	}
-	return func(n page.Number, block []byte) error {
-		clear(block)
-		if _, err := f.ReadAt(block, n.Offset()); !errors.Is(err, io.EOF) {
-			return err
+	defer importer.Abort()
+	for extent, err := range disk.Extents() {
+		if err == nil {
+			err = importer.Write(extent.Offset, extent.Data)
 		}
-		return nil
-	}, size, func() { f.Close() }, nil
+		if err != nil {
+			return nil, err
+		}
+	}
+	return importer.Commit()
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -74,8 +76,16 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	require.Contains(t, w.on(desk).run("node", "export", moved, file+"2").stderr, "--layers")
 	w.must("node", "export", moved, file+"2", "--layers", host.LayersDir())
 	require.Equal(t, disk.want, w.read(file+"2"))
+	base := filepath.Join(w.dir, "base.raw")
+	w.must("node", "export", moved, file+"4", "--image", base)
+	require.Equal(t, disk.want, w.read(file+"4"))
+	require.Contains(t, w.on(desk).run("node", "export", moved, file+"5", "--image", file).stderr, "is not that layer")
+	require.NoFileExists(t, file+"5")
 	require.NoError(t, os.Remove(filepath.Join(moved, "label")))
-	w.must("node", "export", moved, file+"3", "--image", filepath.Join(w.dir, "base.raw"))
+	short := w.write("short.raw", w.read(base)[:page.Size]) // as if the disk had been grown from that
+	require.Contains(t, w.must("node", "export", moved, file+"6", "--image", short, "--format", "raw"), "could not be checked")
+	require.Greater(t, len(w.read(file+"6")), page.Size)
+	w.must("node", "export", moved, file+"3", "--image", base)
 	require.Equal(t, disk.want, w.read(file+"3"))
 
 	for _, name := range w.Nodes(north) {

@@ -13,7 +13,8 @@ import (
 )
 
 // Salvage opens what is left of a store that may be damaged, as one that can only be read. It changes no file.
-// Unless whole is true, any page may show an older version than was stored, or be absent.
+// Unless whole is true, any page may show an older version than was stored, or be absent. That includes
+// a store whose last blocks did not move its position, since it may have been half-way through catching up.
 func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages), staged: map[page.Number]stagedBlock{}}
 	s.refusal = errors.New("a salvaged store cannot be changed")
@@ -24,15 +25,16 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		return nil, false, fmt.Errorf("%s holds no store", dir)
 	}
 	_, _, gap := widest(found)
-	whole, next := gap == nil, firstSegment
+	whole, next, filling := gap == nil, firstSegment, false
 	newest := slices.MaxFunc(found, func(a, b span) int { return cmp.Compare(a.last, b.last) }).last
 	for _, name := range found {
 		if name.last < next { // a rewrite has replaced it
 			continue
 		}
-		seg, sound := s.newSegment(name), false
+		seg, sound, rewritten := s.newSegment(name), false, false
 		seg.Log, sound, err = record.Salvage(fs, name.path(dir), func(r record.Record) {
 			if len(r.Head) == 0 { // a rewrite's data, which its summary lists
+				rewritten = true
 				return
 			}
 			h, err := decodeHead(seg.serial, r)
@@ -40,6 +42,7 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 				whole = false
 			}
 			if h.needs = 0; err == nil && s.check(h, 0) == nil {
+				filling = h.stamp.Position == s.stamp.Position && (filling || len(h.entries) > 0 && (!rewritten || h.stamp == Stamp{}))
 				s.apply(seg, h, r.End)
 			}
 		})
@@ -49,5 +52,5 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		s.adopt(seg)
 		s.segments, next, whole = append(s.segments, seg), name.last+1, whole && sound
 	}
-	return s, whole, nil
+	return s, whole && !filling, nil
 }

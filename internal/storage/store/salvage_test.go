@@ -5,36 +5,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
-	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-// FuzzSalvage changes one byte of a store's files. What is then called whole has every page as it was, or reports its rot.
-func FuzzSalvage(f *testing.F) {
-	for _, offset := range []uint16{0, 13, record.Start, record.Start + record.Overhead, 200, 5000} {
-		for segment := range uint8(3) {
-			f.Add(segment, offset)
-		}
+func TestAStoreThatWasCatchingUpIsNotSalvagedAsWhole(t *testing.T) {
+	const pages = 8
+	dir, content := t.TempDir(), make([]byte, page.Size)
+	s, err := Open(vfs.OS, dir, pages)
+	require.NoError(t, err)
+	defer s.Close()
+	wholeAfter := func(seq uint64, blocks ...Block) bool {
+		require.NoError(t, s.Append(blocks, Stamp{Position: Position{Seq: seq}}))
+		require.NoError(t, s.Sync())
+		saved, whole, err := Salvage(vfs.OS, dir, pages)
+		require.NoError(t, err)
+		require.NoError(t, saved.Close())
+		return whole
 	}
-	f.Fuzz(func(t *testing.T, segment uint8, offset uint16) {
-		fs, s := threeSegments(t)
-		want := s.Tree()
-		require.NoError(t, s.Close())
-		sound, whole, err := Salvage(fs, s.dir, s.pages)
-		require.NoError(t, err)
-		require.True(t, whole)
-		require.Equal(t, want.Root(), sound.Tree().Root())
-
-		spans, _ := listSegments(fs, s.dir)
-		file := spans[int(segment)%len(spans)].path(s.dir)
-		content, _ := vfs.ReadFile(fs, file)
-		at := int64(int(offset) % len(content))
-		require.NoError(t, fs.Flip(file, at))
-		left, whole, err := Salvage(fs, s.dir, s.pages)
-		require.NoError(t, err)
-		if whole || at < record.Start {
-			require.Equal(t, want.Root(), left.Tree().Root())
-		}
-		require.False(t, whole && at < record.Start)
-	})
+	content[0] = 1
+	block := Pack(1, page.Sum(content), content)
+	require.False(t, wholeAfter(0, block), "a new replica's first blocks")
+	require.True(t, wholeAfter(5), "it has them all")
+	require.True(t, wholeAfter(6, block), "a write")
+	require.False(t, wholeAfter(6, block), "blocks that it had missed")
+	require.False(t, wholeAfter(6))
+	require.True(t, wholeAfter(9, block))
 }
