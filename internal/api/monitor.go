@@ -9,7 +9,7 @@ import (
 // The paths of Config.Monitor.
 const (
 	MetricsPath = "/metrics"
-	LivePath    = "/livez"
+	LivePath    = client.LivePath
 	ReadyPath   = client.ReadyPath
 )
 
@@ -21,6 +21,7 @@ func (s *server) monitored(rest http.Handler) http.Handler {
 		case MetricsPath:
 			metrics.ServeHTTP(w, r)
 		case LivePath, ReadyPath:
+			s.tellRemovals(w, r)
 			s.Monitor.ServeHTTP(w, r)
 		default:
 			rest.ServeHTTP(w, r)

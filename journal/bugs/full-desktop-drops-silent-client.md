@@ -1,13 +1,13 @@
-# A full desktop drops a client that has been silent for 5 s
+# A full desktop dropped a client that had been silent for 5 s
 
 **Found by** the review of cf2d4c0.
 
-**Status** open.
-
-**How it shows.** A desktop has all the clients or connections that it can take, and another comes. A client that has been out of touch for 5 s then loses its connections, where five minutes are promised. It is told, with a reset.
+**How it showed.** A desktop has all the clients or connections that it can take, and another comes. A client that had been out of touch for 5 s then lost its connections, where five minutes are promised.
 
 **Cause.** The desktop cannot tell a client that sleeps from one that has crashed, and its places are a fixed part of its memory.
 
-**Why it is not fixed.** Refusing the newcomer is a small change, but then a user whose laptop has died with every place taken is shut out of their desktop for five minutes. `TestDeadClientsMakeWay` and `TestADeadClientsConnectionsMakeWay` hold the desktop to letting them in. More places would only move the limit. A way to keep both is for a client to name the session that it replaces, which needs state on the user's machine and does not help from a second one. It has not been tried.
+**Fix.** The desktop refuses the newcomer, unless a silent client has nothing to lose. That alone would shut a user out after a crash, so the client's machine, which can tell, says who is dead. Each `connect` keeps its session's name in a file that it locks. A later one sends the farewell for each file that is unlocked, as it starts and whenever it is refused. Desktops of the release before take that farewell too.
 
-**Test.** `TestASilentClientKeepsItsConnectionsInAFullDesktop` is expected to fail.
+**Cost.** If a machine dies while its clients fill a desktop, another machine is refused for up to five minutes. A guest keeps the old rule until it next moves or boots.
+
+**Test.** `TestASilentClientKeepsItsConnectionsInAFullDesktop` and `TestASilentClientWithNoConnectionMakesWayUnnoticed`. `TestDeadClientsMakeWay`, `TestADeadClientsConnectionsMakeWay` and the step "of a dead client make way" on real nodes held the desktop to the old rule, and now have the farewell come from the next client.

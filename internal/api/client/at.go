@@ -113,8 +113,11 @@ func (c *Client) find(ctx context.Context, target string) (sighting, error) {
 	return sighting{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("none of this client's addresses belongs to %q", target))
 }
 
-// ReadyPath answers 503 while a node is not ready to serve.
-const ReadyPath = "/readyz"
+// The paths that need no token.
+const (
+	LivePath  = "/livez"
+	ReadyPath = "/readyz" // answers 503 while a node is not ready to serve
+)
 
 func (c *Client) unready(ctx context.Context, address string) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://driftdesk"+ReadyPath, http.NoBody)

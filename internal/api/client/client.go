@@ -64,7 +64,7 @@ func New(c config.Client, opts ...Option) *Client {
 	for _, opt := range opts {
 		opt(&o)
 	}
-	made := newClient(route{NewTransport(c.Authority, o.dialer).shunRemoved(), c.Token, c.API}, o.patience)
+	made := newClient(route{NewTransport(c.Authority, o.dialer).shunRemoved(c.API), c.Token, c.API}, o.patience)
 	made.via, made.onSilence = c.Via, o.onSilence
 	return made
 }

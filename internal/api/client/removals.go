@@ -30,13 +30,24 @@ type removals struct {
 }
 
 func loadRemovals(trust *pki.Trust) *removals {
-	r := &removals{trust: trust, nodes: map[cluster.Node]bool{}}
-	if cache, err := os.UserCacheDir(); err == nil {
-		r.path = filepath.Join(cache, "driftdesk", "removed-"+trust.Fingerprint().String())
-		kept, _ := os.ReadFile(r.path) // there is none until a node has been removed
-		r.take(strings.Fields(string(kept)))
-	}
+	r := &removals{trust: trust, path: CachePath(trust, "removed"), nodes: map[cluster.Node]bool{}}
+	r.reload()
 	return r
+}
+
+// CachePath returns where the user's commands keep something about a cluster, or nothing if the user has no cache folder.
+func CachePath(trust *pki.Trust, what string) string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cache, "driftdesk", what+"-"+trust.Fingerprint().String())
+}
+
+// reload takes what the user's other commands have heard.
+func (r *removals) reload() {
+	kept, _ := os.ReadFile(r.path) // there is none until a node has been removed
+	r.take(strings.Fields(string(kept)))
 }
 
 // take returns the entries that are true and new.

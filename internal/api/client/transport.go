@@ -97,10 +97,22 @@ func (t *Transport) Close() {
 	}
 }
 
-// shunRemoved makes the Transport learn which nodes have been removed, and refuse them.
-func (t *Transport) shunRemoved() *Transport {
+// shunRemoved makes the Transport learn which nodes have been removed, and refuse them. Before it uses a connection, it asks at another of the addresses.
+func (t *Transport) shunRemoved(addresses []string) *Transport {
 	t.removals = loadRemovals(t.authority)
 	t.tls.VerifyConnection = func(state tls.ConnectionState) error { return t.removals.refuse(pki.Peer(state)) }
+	w := newWitnesses(t, addresses)
+	t.http.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := t.dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		if err := w.check(ctx, address, pki.Peer(conn.ConnectionState())); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
 	return t
 }
 
@@ -145,6 +157,13 @@ func (t *Transport) ranked(addresses []string) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.SortedStableFunc(slices.Values(addresses), func(a, b string) int { return t.failed[a].Compare(t.failed[b]) })
+}
+
+// justFailed reports whether a call has given up on an address within the time that it takes to try the others.
+func (t *Transport) justFailed(address string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.failed[address]) < silentAfter
 }
 
 // skipSilent returns the addresses from the first that takes a connection, or else only the last.

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -81,6 +83,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	}
 	s.gateway, err = gateway.Open(ctx, gateway.Config{
 		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
+		Trails: cmp.Or(client.CachePath(cfg.Settings.Authority, "sessions"), homelessTrails(cfg.Settings.Authority)),
 	})
 	if errors.Is(err, gateway.ErrNoGateway) && ctx.Err() == nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -97,6 +100,11 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	driver := newDriver(s, found.GetDesktop())
 	s.steering.Go(func() { driver.run(ctx) })
 	return s, nil
+}
+
+// homelessTrails is for a user who has no cache folder, as under a service manager.
+func homelessTrails(trust *pki.Trust) string {
+	return filepath.Join(os.TempDir(), fmt.Sprint("driftdesk-sessions-", os.Getuid(), "-", trust.Fingerprint()))
 }
 
 // Dial connects to one of the desktop's services, and waits if it is not running. It too starts one that has powered off.

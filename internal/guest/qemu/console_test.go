@@ -18,6 +18,17 @@ type onlyConsole struct{ *console }
 func (onlyConsole) Accept(string) (uint8, error) { return consoleService, nil }
 func (c onlyConsole) Serve(conn *session.Conn)   { c.serve(conn) }
 
+// readsOf fails where its pipe would have a reader wait.
+type readsOf struct{ *session.Pipe }
+
+func (r readsOf) Read(p []byte) (int, error) {
+	n, err := r.Pipe.Read(p)
+	if n == 0 && err == nil {
+		err = io.ErrNoProgress
+	}
+	return n, err
+}
+
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {
 	c, now := &console{transcript: new(transcript)}, clock.Time(time.Hour)
 	client := session.NewClient(now, 1)
@@ -45,7 +56,15 @@ func TestAConsolesReaderThatFallsBehind(t *testing.T) {
 	accepted, err := pipe.Accepted()
 	require.True(t, accepted, err)
 
-	c.said += uint64(len(c.output)) + 1
+	const unread = 16 * mib
+	for c.said < unread {
+		c.said += mib / 2
+		run()
+	}
+	_, err = io.CopyN(io.Discard, readsOf{pipe}, unread)
+	require.NoError(t, err, "a reader that has stood still")
+
+	c.said += uint64(len(c.output)) + 1 // before any of it can be sent
 	run()
 	_, err = pipe.Read(make([]byte, 1))
 	require.NotErrorIs(t, err, io.EOF, "what it has read must not pass for the whole")

@@ -24,7 +24,7 @@ const (
 	packetService
 )
 
-var services = []string{consoleService: "console", screenService: "vnc", packetService: guestnet.Service}
+var services = []string{consoleService: session.Console, screenService: "vnc", packetService: guestnet.Service}
 
 // QEMU is polled, because it writes its console a byte at a time, and each would otherwise leave in a packet of its own.
 const (

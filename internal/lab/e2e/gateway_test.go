@@ -253,20 +253,26 @@ func TestConnectionsThroughGateways(t *testing.T) {
 	w.each("of a dead client make way", func(w *world) {
 		d := w.idle(newName())
 		var dead atomic.Bool
+		var doomed []io.Closer
+		trails := w.t.TempDir()
 		for range 2 {
-			v := d.visit(gateway.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			v := d.visit(gateway.Config{Trails: trails, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 				socket, err := new(net.Dialer).DialContext(ctx, network, address)
 				return mortal{socket, &dead}, err
 			}})
 			for range 4 {
 				v.echo()
 			}
+			doomed = append(doomed, v)
 		}
-		v := d.visit(gateway.Config{})
+		v := d.visit(gateway.Config{Trails: trails})
 		_, err := v.Dial(w.soon(), "echo")
 		require.ErrorIs(w.t, err, gateway.ErrFull)
 		dead.Store(true)
 		defer dead.Store(false)
+		for _, client := range doomed { // which lets go of its trail as a crash does, and whose farewell is lost
+			require.NoError(w.t, client.Close())
+		}
 		w.eventually(func(c *assert.CollectT) {
 			_, err := v.Dial(w.soon(), "echo")
 			assert.NoError(c, err)

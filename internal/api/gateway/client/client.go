@@ -56,6 +56,9 @@ type Config struct {
 	// Fallback, unless it is empty, is where to enter if that fails. The desktop's own site needs no link to another.
 	Fallback cluster.Site
 
+	// Trails, unless it is empty, is a folder by which this machine's Clients free the places of those that have crashed. Each cluster needs its own.
+	Trails string
+
 	// Dial opens UDP sockets. If it is nil, resolve.System does.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -85,6 +88,7 @@ type Client struct {
 
 	mu       sync.Mutex // guards the rest, and the pipes of the connections
 	session  *session.Client
+	trail    *trail
 	channel  *gatewayChannel
 	wakeAt   clock.Time // of the timer
 	deferred int        // calls of do since the last that sent
@@ -115,6 +119,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.trail = openTrail(cfg.Trails, cfg.Desktop)
 	c.life, c.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	site := cfg.Site
 	if site == "" {
@@ -127,14 +132,23 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 		err = c.Use(ctx, cfg.Fallback)
 	}
 	if err != nil {
+		c.trail.close()
 		if c.end(err); !errors.Is(err, ErrRevoked) {
 			err = fmt.Errorf("%w: %w", ErrNoGateway, err)
 		}
 		return nil, err
 	}
+	c.do(c.buryDead)
 	c.workers.Go(c.keepTime)
 	c.workers.Go(c.keepListed)
 	return c, nil
+}
+
+// buryDead frees the sessions that this machine's earlier Clients have left at the desktop, with the lock held.
+func (c *Client) buryDead() {
+	for _, id := range c.trail.dead() {
+		c.channel.carry(clock.Now(), session.FarewellOf(id))
+	}
 }
 
 func (c *Client) keepTime() {
@@ -161,6 +175,7 @@ func (c *Client) do(f func()) {
 	c.deferred = 0
 	now := clock.Now()
 	c.session.Step(now, func(packet []byte) { c.channel.carry(now, packet) })
+	c.trail.note(c.session.ID())
 	c.review(now)
 	if deadline := min(c.session.Deadline(), c.channel.deadline(now)); c.wakeAt == 0 || deadline < c.wakeAt {
 		c.wakeAt = deadline
@@ -202,6 +217,7 @@ func (c *Client) stop(err error) {
 		c.end(err)
 		c.session.Fail(err)
 		c.channel.socket.Close()
+		c.trail.close()
 	}
 }
 

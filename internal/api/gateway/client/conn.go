@@ -2,17 +2,33 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // Dial connects to a service. The connection also has CloseWrite() error. After a reboot, Dial reaches the new boot.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
+	k, err := c.askFor(ctx, service)
+	if errors.Is(err, ErrFull) {
+		c.do(c.buryDead)
+		if clock.Sleep(ctx, c.RoundTrip()+buriedWithin) == nil {
+			return c.askFor(ctx, service)
+		}
+	}
+	return k, err
+}
+
+// buriedWithin is how long, beyond a round trip, the refusals that were sent before a farewell arrived may go on coming.
+const buriedWithin = 100 * time.Millisecond
+
+func (c *Client) askFor(ctx context.Context, service string) (net.Conn, error) {
 	k := &conn{client: c, remote: address(c.cfg.Desktop + "/" + service)}
 	k.reading.wake, k.writing.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	var accepted bool

@@ -70,7 +70,10 @@ func (c *Client) Fail(err error) {
 // changed is called, from inside the Client's methods, whenever the Pipe may answer differently.
 func (c *Client) Dial(service string, changed func()) *Pipe {
 	c.dialed++
-	p := &Pipe{client: c, id: c.dialed, service: service, changed: changed}
+	p := &Pipe{client: c, id: c.dialed, service: service, changed: changed, window: pipeInput}
+	if service == Console {
+		p.window = consoleInput
+	}
 	c.pipes[p.id] = p
 	p.enqueue()
 	return p
@@ -180,6 +183,12 @@ func (c *Client) Farewell() []byte {
 	h.purpose = leave
 	return h.append(nil)
 }
+
+// ID returns the name of the present session.
+func (c *Client) ID() uint64 { return c.header.session }
+
+// FarewellOf returns a packet that frees the session of another Client, which has ended.
+func FarewellOf(id uint64) []byte { return header{purpose: leave, session: id}.append(nil) }
 
 // Epoch returns the highest epoch that has been heard.
 func (c *Client) Epoch() cluster.Epoch { return c.header.epoch }

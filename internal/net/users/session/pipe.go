@@ -14,7 +14,13 @@ const (
 	// pipeInput lets one connection fill the largest ring while its credit is on the way back.
 	pipeInput  = 2 * stream.MaxWindow
 	pipeOutput = 64 << 10
+
+	// consoleInput takes memory only while it is unread.
+	consoleInput = 128 << 20
 )
+
+// Console is the service that cannot wait for its reader. The desktop has little room for its output, so that waits at the client.
+const Console = "console"
 
 // A Pipe is the client's end of one connection. None of its methods waits.
 type Pipe struct {
@@ -25,6 +31,7 @@ type Pipe struct {
 	queued  bool // in client.ready
 
 	input, output bytes.Buffer
+	window        int // for input
 	credit        int // for output
 	owed          int // input that has been read, for which the desktop has no credit yet
 
@@ -51,7 +58,9 @@ func (p *Pipe) Read(b []byte) (int, error) {
 		return 0, p.err
 	}
 	n, _ := p.input.Read(b) // fails only when empty
-	p.owe(n)
+	if p.owe(n); p.input.Len() == 0 && p.input.Cap() > 4*pipeInput {
+		p.input = bytes.Buffer{}
+	}
 	return n, nil
 }
 
@@ -108,7 +117,7 @@ func (p *Pipe) take(f frame) bool {
 	switch {
 	case f.kind == dataFrame && p.closing:
 		p.owe(len(f.data))
-	case f.kind == dataFrame && p.input.Len()+p.owed+len(f.data) <= pipeInput:
+	case f.kind == dataFrame && p.input.Len()+p.owed+len(f.data) <= p.window:
 		p.accepted = true // a service that writes by the clock may be ahead of the credit
 		p.input.Write(f.data)
 	case f.kind == creditFrame:
@@ -130,7 +139,7 @@ func (p *Pipe) write(s *stream.Stream) {
 		return
 	case !p.asked:
 		p.asked = true
-		frame{kind: openFrame, conn: p.id, number: pipeInput, data: []byte(p.service)}.write(s)
+		frame{kind: openFrame, conn: p.id, number: uint64(p.window), data: []byte(p.service)}.write(s)
 	case p.owed >= pipeInput/8:
 		frame{kind: creditFrame, conn: p.id, number: uint64(p.owed)}.write(s)
 		p.owed = 0

@@ -12,7 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/stream"
 )
 
-// evictAfter is the silence after which a session is dropped to make room for another, or for a connection.
+// evictAfter is the silence after which a session that has nothing to lose is dropped to make room for another.
 const evictAfter = 5 * keepAlive
 
 // ErrNotYet is how Handler.Accept holds up the client's session until the service is ready.
@@ -142,7 +142,7 @@ func (s *Server) find(h header) *peer {
 
 // admit opens a session, if there is a place for it.
 func (s *Server) admit(now clock.Time, id uint64) *peer {
-	if !slices.Contains(s.peers, nil) && !s.evict(nil) {
+	if !slices.Contains(s.peers, nil) && !s.evict() {
 		return nil
 	}
 	i := slices.Index(s.peers, nil)
@@ -151,11 +151,12 @@ func (s *Server) admit(now clock.Time, id uint64) *peer {
 	return s.seat(now, i)
 }
 
-// evict drops the session that has been silent for longest, other than the one to spare, if that is long enough.
-func (s *Server) evict(spare *peer) bool {
+// evict drops the session that has been silent for longest, if that is long enough, of those with no connection and nothing to deliver.
+// Its client opens another unnoticed.
+func (s *Server) evict() bool {
 	var victim *peer
 	for _, p := range s.peers {
-		if p != nil && p != spare && p.silent >= evictAfter && (victim == nil || p.silent > victim.silent) {
+		if p != nil && len(p.conns) == 0 && p.stream.Unacked() == 0 && p.silent >= evictAfter && (victim == nil || p.silent > victim.silent) {
 			victim = p
 		}
 	}
@@ -203,10 +204,8 @@ func (s *Server) take(p *peer, record []byte) bool {
 
 func (s *Server) accept(p *peer, f frame) bool {
 	service, err := s.cfg.Handler.Accept(string(f.data))
-	for err == nil && s.open == len(s.conns) {
-		if !s.evict(p) {
-			err = ErrFull
-		}
+	if err == nil && s.open == len(s.conns) {
+		err = ErrFull
 	}
 	switch {
 	case err == nil:

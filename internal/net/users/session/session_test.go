@@ -294,7 +294,8 @@ func TestDeadClientsMakeWay(t *testing.T) {
 	require.Equal(t, ErrFull, err)
 
 	r.dead[sleeper] = true
-	r.run(evictAfter + 2*time.Second)
+	r.desktop.Receive(r.now, nil, FarewellOf(sleeper.ID()))
+	r.run(time.Second)
 	r.mustDial(late, "echo")
 	require.Equal(t, 2, r.desktop.open)
 	r.dead[sleeper] = false
@@ -321,7 +322,7 @@ func TestADeadClientsConnectionsMakeWay(t *testing.T) {
 	r.dead[crashed] = true
 	_, err := r.dial(restarted, "echo")
 	require.Equal(t, ErrFull, err)
-	r.run(evictAfter)
+	r.desktop.Receive(r.now, nil, FarewellOf(crashed.ID()))
 	r.mustDial(restarted, "echo")
 	require.Equal(t, 1, r.desktop.open)
 }
