@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -42,6 +43,9 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 			err = n.site.Agent.State().CheckToken(n.cfg.Name, desktop, id, time.Now())
 		}
 	})
+	if errors.Is(err, ledger.ErrUndecided) {
+		return gateway.ErrUnsure
+	}
 	return err
 }
 

@@ -27,6 +27,7 @@ const (
 	Dropped                   // a connection that Serve took has failed with Err
 	Started                   // the desktop had powered off, and has been started unless Err is set
 	Routed                    // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
+	Crowded                   // Serve cannot take connections because of Err, and goes on trying
 )
 
 // An Event is something that a user might be shown.
@@ -65,6 +66,8 @@ func (e Event) String() string {
 		return fmt.Sprintf("the desktop cannot move to %s: %s; trying again in %v", e.Site, client.Message(e.Err), max(e.Retry.Round(time.Second), time.Second))
 	case Silent:
 		return fmt.Sprintf("the desktop does not answer, and connections are waiting: %s", client.Message(e.Err))
+	case Crowded:
+		return fmt.Sprintf("new connections are waiting, since they cannot be taken: %s", e.Err)
 	case Answering:
 		return "the desktop answers again"
 	case Rebooted:

@@ -8,12 +8,19 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
+
+const acceptAgainAfter = 100 * time.Millisecond
+
+var errAbandoned = errors.New("its client has gone, and the desktop has not answered for five minutes, so what it sent is dropped")
 
 // lastWordsWithin is how long a local client has to close a connection that the service has closed.
 const lastWordsWithin = 10 * time.Second
 
-// lookEvery is how often a local client that has ended its data is looked for. A service has as long to take the last of that.
+// lookEvery is how often a local client that has ended its data is looked for.
 const lookEvery = 5 * time.Second
 
 // Serve joins each connection that the listener takes to a new one to the service, until ctx or the Session ends.
@@ -32,7 +39,7 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 		listener.Close()
 	})
 	for {
-		local, err := listener.Accept()
+		local, err := s.accept(ctx, listener)
 		if err != nil && ctx.Err() != nil {
 			return s.Err()
 		} else if err != nil {
@@ -47,12 +54,52 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 	}
 }
 
+// accept outlasts every failure but the listener's end. A shortage of descriptors, say, passes as connections close.
+func (s *Session) accept(ctx context.Context, listener net.Listener) (net.Conn, error) {
+	for told := false; ; told = true {
+		local, err := listener.Accept()
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return local, err
+		}
+		if !told {
+			s.notify(Event{Kind: Crowded, Err: err})
+		}
+		if err := clock.Sleep(ctx, acceptAgainAfter); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// whileWanted returns a context that ends once a local client which waits for the desktop has gone, and has sent nothing.
+// What it did send is delivered if the desktop answers within the patience, so that no request is played long after it was given up.
+func whileWanted(ctx context.Context, local armed, every, patience time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for began := time.Now(); clock.Sleep(ctx, every) == nil; {
+			switch {
+			case !local.gone():
+			case !local.unread():
+				cancel(net.ErrClosed)
+			case time.Since(began) >= patience:
+				cancel(errAbandoned)
+			}
+		}
+	})
+	return ctx, func() { cancel(nil); watching.Wait() }
+}
+
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
 // Either side sees the end of its data only if the other has ended that. Any other end is a reset, where the side has one.
 func (s *Session) join(ctx context.Context, local armed, service string) error {
-	remote, err := s.Dial(ctx, service)
-	if err != nil {
-		return err
+	wanted, stop := whileWanted(ctx, local, lookEvery, session.Timeout)
+	remote, err := s.Dial(wanted, service)
+	cause := context.Cause(wanted)
+	switch stop(); {
+	case err != nil && errors.Is(cause, net.ErrClosed):
+		return nil
+	case err != nil:
+		return cmp.Or(cause, err)
 	}
 	defer remote.Close()
 	port, isPort := remote.(interface{ Reset() })
@@ -83,7 +130,13 @@ func (s *Session) join(ctx context.Context, local armed, service string) error {
 			abort()
 		}
 	})
-	if err = relay(local, remote); err != nil {
+	if err = relay(local, remote); isLocal(err) && !isPort { // the client has gone, and what it wrote before may still be in its socket
+		_ = remote.SetWriteDeadline(time.Now().Add(session.Timeout)) // Write meets any error
+		var dropping sync.WaitGroup
+		defer dropping.Wait()
+		defer remote.Close()
+		dropping.Go(func() { _, _ = io.Copy(io.Discard, remote) })
+	} else if err != nil {
 		abort()
 	} else if local.complete(); !isPort { // a service cannot close just its own half
 		_ = local.SetReadDeadline(time.Now().Add(lastWordsWithin)) // fails only if it is closed already

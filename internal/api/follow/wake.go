@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -10,6 +11,9 @@ import (
 
 // wakeAfter is how long a new connection waits for the desktop before the API is asked whether that has powered off.
 const wakeAfter = time.Second
+
+// wakeAtLeastEvery bounds the rest between such questions. The guest may have been shutting down at the last.
+const wakeAtLeastEvery = 10 * time.Second
 
 // wake starts a desktop whose guest has shut itself down. It leaves one that an operator has stopped.
 func (s *Session) wake(ctx context.Context, found *apiv1.GetDesktopResponse) {
@@ -24,22 +28,26 @@ func (s *Session) wake(ctx context.Context, found *apiv1.GetDesktopResponse) {
 	s.notify(Event{Kind: Started, Err: err})
 }
 
-// wakeIfSlow calls wake unless stop is called soon. A Session that only stays open starts nothing, or its user could never shut the guest down.
+// wakeIfSlow calls wake now and then, until stop is called. A Session that only stays open starts nothing, or its user could never shut the guest down.
 func (s *Session) wakeIfSlow(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	ended := make(chan struct{})
-	timer := time.AfterFunc(wakeAfter, func() {
-		defer close(ended)
-		if s.gateway.Silence() < wakeAfter || !s.waking.TryLock() {
-			return
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for clock.Sleep(ctx, wakeAfter) == nil {
+			s.wakeIfSilent(ctx)
 		}
-		defer s.waking.Unlock()
-		found, _ := s.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: s.cfg.Desktop}) // the driver tells of a failure
-		s.wake(ctx, found)
 	})
-	return func() {
-		if cancel(); !timer.Stop() {
-			<-ended
-		}
+	return func() { cancel(); asking.Wait() }
+}
+
+// wakeIfSilent asks once for all the connections that wait, and then keeps them from asking for longer, the longer the silence.
+func (s *Session) wakeIfSilent(ctx context.Context) {
+	silence := s.gateway.Silence()
+	if silence < wakeAfter || !s.waking.TryLock() {
+		return
 	}
+	defer s.waking.Unlock()
+	found, _ := s.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: s.cfg.Desktop}) // the driver tells of a failure
+	s.wake(ctx, found)
+	_ = clock.Sleep(ctx, min(silence/2, wakeAtLeastEvery)) // the caller sees ctx end too
 }

@@ -16,6 +16,7 @@ const MaxTokens = 8
 // The reasons for which a command about a user's token is refused.
 var (
 	ErrStranger      = errors.New("the token no longer opens this desktop")
+	ErrUndecided     = errors.New("the desktop may have left, and have been given the token since")
 	ErrOtherUser     = errors.New("belongs to another user")
 	ErrTooManyTokens = fmt.Errorf("already has %d live tokens: revoke one first", MaxTokens)
 )
@@ -66,7 +67,7 @@ func (a *Access) Standing(id pki.TokenID) Standing {
 }
 
 // CheckToken says why a token that once opened the desktop no longer does, as far as the node whose ledger
-// this is can tell. The error wraps pki.ErrExpired, pki.ErrRevoked or ErrStranger. Only the desktop's host can tell all.
+// this is can tell. The error wraps pki.ErrExpired, pki.ErrRevoked, ErrStranger or ErrUndecided. Only the desktop's host can tell all.
 func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now time.Time) error {
 	if id.Expired(now) {
 		return id.ExpiredError()
@@ -83,10 +84,17 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 	switch standing := access.Standing(id); {
 	case s.Revoked.Tokens[id] || standing == Banned:
 		return pki.ErrRevoked
+	case hosted && d.Undecided(id):
+		return ErrUndecided
 	case standing == Stranger && hosted:
 		return ErrStranger
 	}
 	return nil
+}
+
+// Undecided reports whether a token that the record does not list may have been issued at the site that the desktop is leaving for.
+func (d *Desktop) Undecided(id pki.TokenID) bool {
+	return !id.IsOperator() && d.Attempt != nil && !d.Attempt.Inbound() && d.Standing(id) == Stranger
 }
 
 // SetUser gives a desktop to a user, or with an empty name to nobody. The tokens of the user before stop opening it.

@@ -70,6 +70,9 @@ func (a *Agent) locate(q Locate) Located {
 		l.Final = !l.Exists && a.ledger.Grants(q.Name)
 		return l
 	}
+	if rec.Undecided(q.Token) { // so the search goes on, until the attempt is closed or the destination answers
+		return l
+	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started
 	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
 		l.Node = a.cfg.Self.Node

@@ -113,8 +113,10 @@ func (u *users) Accept(name string) (uint8, error) {
 func (u *users) Serve(c *session.Conn) {
 	switch c.Service() {
 	case consoleService:
+		c.TakeSlowly()
 		u.console.serve(c)
 	case screenService:
+		c.TakeSlowly()
 		u.screen.Serve(c)
 	case packetService:
 		u.lan.Serve(c)

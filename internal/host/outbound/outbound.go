@@ -74,16 +74,22 @@ type server struct {
 // A tally counts each guest's flows. Its supervisor does too, but is the first to forget one.
 type tally struct {
 	mu     sync.Mutex
-	counts map[string]int
+	counts map[pool]int
 }
 
-func (t *tally) add(guest string, change int) int {
+type pool struct {
+	guest   string
+	lookups bool
+}
+
+func (t *tally) add(q guestnet.Request, change int) int {
+	p := pool{q.Guest, q.IsLookup()}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.counts[guest] += change; t.counts[guest] == 0 {
-		delete(t.counts, guest)
+	if t.counts[p] += change; t.counts[p] == 0 {
+		delete(t.counts, p)
 	}
-	return t.counts[guest]
+	return t.counts[p]
 }
 
 // Serve takes supervisors' requests, as package guestnet describes them, until ctx ends. Then it resets every connection.
@@ -91,7 +97,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if cfg.Allow == nil {
 		cfg.Allow = []config.Target{{Public: true}}
 	}
-	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[string]int{}}}
+	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[pool]int{}}}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -131,8 +137,8 @@ func (s server) serve(ctx context.Context, stream net.Conn) {
 		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
 	to, err := s.destination(ctx, q.To)
-	defer s.flows.add(q.Guest, -1)
-	if s.flows.add(q.Guest, 1) > guestnet.MaxFlows {
+	defer s.flows.add(q, -1)
+	if s.flows.add(q, 1) > guestnet.MaxFlows {
 		err = fmt.Errorf("it has %d already", guestnet.MaxFlows)
 	}
 	if err != nil {

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -100,5 +102,26 @@ func TestASweepReachesADesktopThatHasLeft(t *testing.T) {
 		s.run(soon)
 		cut.heal()
 		s.until("it is revoked", 3*soon, func() bool { return s.record("b/1").Standing(id) == ledger.Banned })
+	})
+}
+
+func TestASourceInDoubtRefusesNoTokenThatWasIssuedAtTheDestination(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		lose[handoff.Verdict](s, to("a"))
+		lose[site.Notice](s, to("a"))
+		s.d.move("b")
+		s.runsOn("b", soon)
+		s.until("site b has closed the attempt", soon, func() bool { return s.record("b/1").InUse() })
+		_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		s.command("b", ledger.SetUser{Name: s.d.name, User: "ann", Tokens: []ledger.Token{{ID: id}}})
+		source := s.record("a/1")
+		require.NotNil(s, source.Attempt)
+		d := s.node(source.Host.Node).daemon
+		require.ErrorIs(s, d.agent.State().CheckToken(source.Host.Node, s.d.name, id, wall(s.now)), ledger.ErrUndecided)
+		var found *site.Located
+		d.post(func() { d.agent.Vouch(s.d.name, id, func(l site.Located, _ error) { found = &l }) })
+		s.until("the search ends", 2*soon, func() bool { return found != nil })
+		require.Equal(s, ledger.Welcome, found.Standing)
 	})
 }

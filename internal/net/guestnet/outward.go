@@ -25,13 +25,20 @@ type Request struct {
 	To    netip.AddrPort
 }
 
-// MaxFlows is how many outward connections and UDP flows a guest may have at once.
+// MaxFlows is how many outward connections and UDP flows a guest may have at once. It may have as many lookups beside them.
 const MaxFlows = 512
 
-// A UDP flow is forgotten after this long with nothing either way. Each question to the name server is usually a flow of its own.
+const dnsPort = 53
+
+// IsLookup reports whether the flow is for questions to a name server, each of which is usually a flow of its own.
+func (q Request) IsLookup() bool { return q.UDP && q.To.Port() == dnsPort }
+
+// A UDP flow is forgotten after this long with nothing either way.
 const (
 	idleUDP = time.Minute
 	idleDNS = 5 * time.Second
+
+	idleAnswered = 500 * time.Millisecond // if the name server has answered as often as it was asked
 )
 
 const (
@@ -59,10 +66,20 @@ type Relay struct {
 
 	// Sending and Received, unless they are nil, may hold up or refuse so many bytes on their way to Socket, and from it.
 	Sending, Received func(size int) error
+
+	balance *balance
+}
+
+// A balance is how many more datagrams a flow has carried one way than the other.
+type balance struct {
+	mu      sync.Mutex // also held while the flow's deadline is set
+	surplus int
 }
 
 // Run returns once both directions have ended, or have nobody left to deliver to, or either has failed. It closes both connections.
 func (r Relay) Run() {
+	r.balance = new(balance)
+	r.touch(0)
 	var directions sync.WaitGroup
 	defer directions.Wait()
 	defer r.Stream.Close()
@@ -107,7 +124,7 @@ func (r Relay) send() error {
 		if half, ok := r.Socket.(interface{ CloseWrite() error }); ok && !r.UDP && len(chunk) == 0 {
 			return half.CloseWrite()
 		}
-		r.touch()
+		r.touch(1)
 		if err := r.write(chunk, in); err != nil {
 			return err
 		}
@@ -154,7 +171,7 @@ func (in *input) look() {
 
 func (r Relay) receive() error {
 	buffer := r.buffer()
-	for r.touch(); ; r.touch() {
+	for ; ; r.touch(-1) {
 		n, err := r.Socket.Read(buffer[ChunkHead:])
 		end := errors.Is(err, io.EOF) && !r.UDP
 		if err == nil && r.Received != nil {
@@ -177,13 +194,18 @@ func (r Relay) buffer() []byte {
 	return make([]byte, ChunkHead+relayBuffer)
 }
 
-// touch puts off the end of a UDP flow.
-func (r Relay) touch() {
-	idle := idleUDP
-	if r.To.Addr() == NameServer {
-		idle = idleDNS
+// touch puts off the end of a UDP flow, which has carried a datagram in the direction of the sign, or with zero has just begun.
+func (r Relay) touch(sign int) {
+	if !r.UDP {
+		return
 	}
-	if r.UDP {
-		_ = r.Socket.SetReadDeadline(time.Now().Add(idle)) // Read meets any error
+	r.balance.mu.Lock()
+	defer r.balance.mu.Unlock()
+	idle := idleDNS
+	if r.balance.surplus += sign; r.To.Addr() != NameServer {
+		idle = idleUDP
+	} else if sign != 0 && r.balance.surplus == 0 {
+		idle = idleAnswered
 	}
+	_ = r.Socket.SetReadDeadline(time.Now().Add(idle)) // Read meets any error
 }

@@ -31,6 +31,17 @@ func Seen(conn net.Conn) (gone bool) {
 	return gone || err != nil // this end has closed it
 }
 
+// Unread reports whether input waits in a socket, or may.
+func Unread(conn net.Conn) bool {
+	waiting := 1
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a socket that has failed has none
+		}
+	}
+	return waiting > 0
+}
+
 // A TCP is a connection whose Read never takes a reset for the end of the data. Linux reports a reset only once, which may be to a Write.
 type TCP struct {
 	*net.TCPConn

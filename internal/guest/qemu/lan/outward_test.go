@@ -105,6 +105,11 @@ func (r *rig) move() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.lan.Settle()
+	r.stopAndMove()
+}
+
+// stopAndMove is the rest of move, with the lock held.
+func (r *rig) stopAndMove() {
 	r.lan.Drain()
 	cfg := r.lan.cfg
 	cfg.State = new(*cfg.State)

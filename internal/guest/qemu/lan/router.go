@@ -36,6 +36,7 @@ type router struct {
 	*guestnet.Stack
 	cfg     Config
 	room    *semaphore.Weighted // of flows
+	lookups *semaphore.Weighted // likewise
 	refused sync.Map            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
 }
 
@@ -51,7 +52,7 @@ func newRouter(cfg Config) (*router, error) {
 	if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))); err != nil {
 		return nil, errors.New(err.String())
 	}
-	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows)}
+	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows), lookups: semaphore.NewWeighted(guestnet.MaxFlows)}
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.Stack, routerBuffer, guestnet.MaxFlows, r.forwardTCP).HandlePacket)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, r.forwardUDP)
 	s.Link.AddNotify(r)
@@ -118,19 +119,23 @@ func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 
 // forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.
 func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
-	if _, refused := r.refused.LoadAndDelete(id); refused || !r.room.TryAcquire(1) {
+	q, room := r.request(id, true), r.room
+	if q.IsLookup() {
+		room = r.lookups
+	}
+	if _, refused := r.refused.LoadAndDelete(id); refused || !room.TryAcquire(1) {
 		return false
 	}
 	var events waiter.Queue
 	again := first.ToBuffer()
 	endpoint, err := udp.NewForwarderRequest(r.Stack.Stack, id, first).CreateEndpoint(&events)
 	go func() {
-		defer r.room.Release(1)
+		defer room.Release(1)
 		defer again.Release()
 		if err != nil {
 			return
 		}
-		q, conn := r.request(id, true), gonet.NewUDPConn(&events, endpoint)
+		conn := gonet.NewUDPConn(&events, endpoint)
 		if stream := r.ask(q); stream != nil {
 			guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: func() { conn.Close() }}.Run()
 			return

@@ -20,9 +20,10 @@ type Conn struct {
 
 	room     int  // what is left of this turn's
 	consumed bool // in this turn
+	slow     bool // see TakeSlowly
 
-	since   clock.Time
-	granted uint32 // since then
+	since   clock.Time // for one that has been left, its service's last progress
+	granted uint32     // since then
 }
 
 // Service returns the number that Handler.Accept gave.
@@ -39,6 +40,10 @@ func (c *Conn) Consume(n int) {
 		s.head, s.tail = 0, 0
 	}
 }
+
+// TakeSlowly keeps the connection after its client has closed it, until its input has been consumed or has stood still for Timeout.
+// It is for a service that takes input at a pace of its own, and is polled with Conns. Each turn should call it.
+func (c *Conn) TakeSlowly() { c.slow = true }
 
 // Ended reports whether Input will never grow.
 func (c *Conn) Ended() bool { return c.state.ended }
@@ -86,7 +91,7 @@ func (c *Conn) buffer() []byte {
 }
 
 func (c *Conn) join(p *peer) {
-	c.peer, p.conns[c.state.id] = p, c
+	c.peer, p.conns[c.state.id], c.since = p, c, c.server.now
 	c.server.open++
 	c.server.claim(c.place())
 	c.enqueue()
@@ -114,6 +119,8 @@ func (c *Conn) free() {
 func (c *Conn) take(f frame) bool {
 	s, buffer := c.state, c.buffer()
 	switch {
+	case s.left:
+		return true
 	case f.kind == dataFrame && !s.ended && len(c.Input())+int(s.owed)+len(f.data) <= len(buffer):
 		// Input moves to the front whenever that costs less than what was consumed, and so stays on a few pages.
 		if s.head >= s.tail-s.head || int(s.tail)+len(f.data) > len(buffer) {
@@ -141,19 +148,36 @@ func (c *Conn) abandon() {
 		c.room, c.consumed, c.server.output = turn, false, c.server.output[:0]
 		c.server.cfg.Handler.Serve(c)
 	}
-	c.free()
+	c.state.left, c.since = true, c.server.now
+	c.linger()
+}
+
+// linger frees a connection that its client has left, unless its service is still taking the input.
+func (c *Conn) linger() {
+	if c.consumed {
+		c.since = c.server.now
+	}
+	if !c.slow || c.state.closed || len(c.Input()) == 0 || c.server.now.Sub(c.since) >= Timeout {
+		c.free()
+	}
 }
 
 // begin starts a turn. It has room only if the stream is open to it.
 func (c *Conn) begin(open bool) {
 	c.room, c.consumed, c.server.output = 0, false, c.server.output[:0]
-	if open {
+	if c.state.left { // and what it writes is dropped
+		c.room = turn
+	} else if open {
 		c.room = min(int(c.state.credit), turn)
 	}
 }
 
 // end sends what a turn wrote. Any progress earns another.
 func (c *Conn) end() {
+	if c.state.left {
+		c.linger()
+		return
+	}
 	output := c.server.output
 	writeData(c.peer.stream, c.state.id, output)
 	if c.state.credit -= uint32(len(output)); c.consumed || len(output) > 0 || c.state.closed {
@@ -178,7 +202,7 @@ func (c *Conn) serve() {
 // grant gives the client credit for what has been consumed, if that is enough to be worth a frame.
 func (c *Conn) grant() {
 	s := c.state
-	if int(s.owed) < narrowSize-MinBuffer || s.wide != 0 && int(s.owed) < len(c.buffer())/8 {
+	if s.left || int(s.owed) < narrowSize-MinBuffer || s.wide != 0 && int(s.owed) < len(c.buffer())/8 {
 		return
 	}
 	if now := c.server.now; now.Sub(c.since) > hasty {

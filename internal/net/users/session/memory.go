@@ -75,7 +75,7 @@ type table struct {
 	sessions [maxSessions]sessionState
 }
 
-// A sessionState is free while it is all zeros.
+// A sessionState is free while it is all zeros. With no id it has ended, and only keeps connections that their client has left.
 type sessionState struct {
 	id, serial uint64
 	stream     stream.State
@@ -98,4 +98,5 @@ type connState struct {
 	closed     bool // by the service, and the client is yet to be told
 	own        [StateSize]byte
 	ending     uint8 // a place in endings, once it is closed
+	left       bool  // the client has forgotten it, and its service has yet to take the last of the input
 }

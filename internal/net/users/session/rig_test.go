@@ -16,7 +16,7 @@ import (
 // services are "echo"; "count", which adds up its input in a place that no session owns, and never answers; and "stuck".
 type services struct{ total *int }
 
-var serviceNames = []string{"echo", "count", "stuck"}
+var serviceNames = []string{"echo", "count", "stuck", "drip"}
 
 func (services) Accept(name string) (uint8, error) {
 	if i := slices.Index(serviceNames, name); i >= 0 {
@@ -33,6 +33,9 @@ func (s services) Serve(c *Conn) {
 		c.Write(c.Input()[:n])
 	case "count":
 		*s.total += n
+	case "drip": // which the test polls
+		c.TakeSlowly()
+		return
 	default:
 		return
 	}

@@ -133,7 +133,7 @@ func (s *Server) Receive(at clock.Time, route, packet []byte) {
 
 func (s *Server) find(h header) *peer {
 	for _, p := range s.peers {
-		if p != nil && p.id == h.session && (h.serial == 0 || h.serial == p.serial && h.boot == s.cfg.Boot) {
+		if p != nil && p.id != 0 && p.id == h.session && (h.serial == 0 || h.serial == p.serial && h.boot == s.cfg.Boot) {
 			return p
 		}
 	}
@@ -185,7 +185,15 @@ func (s *Server) drop(p *peer) {
 			c.abandon()
 		}
 	}
-	*p.sessionState, s.peers[p.index] = sessionState{}, nil
+	p.id = 0
+	s.release(p)
+}
+
+// release frees the place of a session that has ended, once it has no connection.
+func (s *Server) release(p *peer) {
+	if len(p.conns) == 0 {
+		*p.sessionState, s.peers[p.index] = sessionState{}, nil
+	}
 }
 
 // take acts on a frame, or reports that it cannot yet.
@@ -225,6 +233,10 @@ func (s *Server) Step(now clock.Time, elapsed time.Duration) {
 	s.now = now
 	for _, p := range s.peers {
 		if p == nil {
+			continue
+		}
+		if p.id == 0 {
+			s.release(p)
 			continue
 		}
 		if p.silent += elapsed; p.silent >= Timeout {
@@ -272,7 +284,7 @@ func (s *Server) Conns(service uint8) iter.Seq[*Conn] {
 func (s *Server) Deadline() clock.Time {
 	deadline := stream.Never
 	for _, p := range s.peers {
-		if p != nil {
+		if p != nil && p.id != 0 {
 			deadline = min(deadline, p.stream.Deadline())
 		}
 	}

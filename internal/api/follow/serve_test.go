@@ -1,0 +1,83 @@
+package follow
+
+import (
+	"context"
+	"io"
+	"net"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A crowdedListener has no descriptor for its first few connections.
+type crowdedListener struct {
+	net.Listener
+	failures int
+}
+
+func (l *crowdedListener) Accept() (net.Conn, error) {
+	if l.failures--; l.failures >= 0 {
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func listenAndDial(t *testing.T) (net.Listener, net.Conn) {
+	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	client, err := net.Dial("unix", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return listener, client
+}
+
+func TestAShortageOfDescriptorsIsToldOnceAndOutlasted(t *testing.T) {
+	listener, _ := listenAndDial(t)
+	var told []Event
+	s := &Session{cfg: Config{Notify: func(e Event) { told = append(told, e) }}}
+	conn, err := s.accept(t.Context(), &crowdedListener{listener, 3})
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	require.Equal(t, []Event{{Kind: Crowded, Err: syscall.EMFILE}}, told)
+	require.NoError(t, listener.Close())
+	_, err = s.accept(t.Context(), listener)
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestAConnectionWaitsOnlyWhileItIsWanted(t *testing.T) {
+	const briefly = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		sends    string
+		closes   bool
+		patience time.Duration
+		want     error
+	}{
+		"its client waits":           {"", false, 0, nil},
+		"it has left nothing":        {"", true, time.Hour, net.ErrClosed},
+		"it has left a request":      {"x", true, time.Hour, nil},
+		"it left a request long ago": {"x", true, 0, errAbandoned},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener, client := listenAndDial(t)
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			defer accepted.Close()
+			_, err = io.WriteString(client, c.sends)
+			require.NoError(t, err)
+			if closeWrite(client); c.closes {
+				require.NoError(t, client.Close())
+			}
+			wanted, stop := whileWanted(t.Context(), arm(accepted), time.Millisecond, c.patience)
+			defer stop()
+			select {
+			case <-wanted.Done():
+			case <-time.After(map[bool]time.Duration{true: briefly, false: time.Minute}[c.want == nil]):
+			}
+			require.Equal(t, c.want, context.Cause(wanted))
+		})
+	}
+}

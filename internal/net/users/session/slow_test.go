@@ -1,0 +1,61 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// drip lets the service of that name take some bytes of each connection, and answer.
+func (r *rig) drip(most int) (taken []byte) {
+	for c := range r.desktop.Conns(uint8(slices.Index(serviceNames, "drip"))) {
+		c.TakeSlowly()
+		n := min(most, len(c.Input()), c.Room())
+		taken = append(taken, c.Input()[:n]...)
+		c.Write(c.Input()[:n])
+		c.Consume(n)
+	}
+	return taken
+}
+
+func TestASlowServiceGetsAllThatWasWrittenBeforeAClose(t *testing.T) {
+	sent := slices.Repeat([]byte("typed "), 3000)
+	for name, leaves := range map[string]bool{"of the connection": false, "of the session": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, mib)
+			c := r.client()
+			p := r.mustDial(c, "drip")
+			r.write(p, sent)
+			p.Close()
+			r.run(time.Second)
+			if r.dead[c] = leaves; leaves {
+				r.desktop.Receive(r.now, nil, c.Farewell())
+			}
+			var got []byte
+			for range 18 { // which takes longer than Timeout
+				r.move()
+				got = append(got, r.drip(1000)...)
+				r.run(Timeout / 10)
+			}
+			require.Equal(t, sent, got)
+			require.Zero(t, r.desktop.open)
+			require.Equal(t, leaves, r.desktop.peers[0] == nil)
+		})
+	}
+}
+
+func TestInputThatNobodyTakesKeepsNoPlaceForEver(t *testing.T) {
+	r := newRig(t, 1, mib)
+	p := r.mustDial(r.client(), "drip")
+	r.write(p, []byte("unread"))
+	p.Close()
+	for range 11 {
+		require.Equal(t, 1, r.desktop.open)
+		r.drip(0)
+		r.run(Timeout / 10)
+	}
+	r.drip(0)
+	require.Zero(t, r.desktop.open)
+}
