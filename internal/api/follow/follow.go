@@ -110,7 +110,7 @@ func homelessTrails(trust *pki.Trust) string {
 // Dial connects to one of the desktop's services, and waits if it is not running. It too starts one that has powered off.
 // The errors are those of package gateway/client.
 func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
-	defer s.wakeIfSlow(ctx)()
+	defer s.wakeIfSlow(ctx, s.gateway.Silence)()
 	if number, ok := strings.CutPrefix(service, portPrefix); ok {
 		if port, err := strconv.ParseUint(number, 10, 16); err == nil {
 			return s.ports.Dial(ctx, uint16(port))

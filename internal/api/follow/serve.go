@@ -90,7 +90,6 @@ func whileWanted(ctx context.Context, local armed, every, patience time.Duration
 }
 
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
-// Either side sees the end of its data only if the other has ended that. Any other end is a reset, where the side has one.
 func (s *Session) join(ctx context.Context, local armed, service string) error {
 	wanted, stop := whileWanted(ctx, local, lookEvery, session.Timeout)
 	remote, err := s.Dial(wanted, service)
@@ -101,6 +100,12 @@ func (s *Session) join(ctx context.Context, local armed, service string) error {
 	case err != nil:
 		return cmp.Or(cause, err)
 	}
+	return splice(ctx, local, remote)
+}
+
+// splice is join once the desktop has answered. Either side sees the end of its data only if the other has ended that.
+// Any other end is a reset, where the side has one.
+func splice(ctx context.Context, local armed, remote net.Conn) (err error) {
 	defer remote.Close()
 	port, isPort := remote.(interface{ Reset() })
 	abort := func() {

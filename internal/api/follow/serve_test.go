@@ -81,3 +81,26 @@ func TestAConnectionWaitsOnlyWhileItIsWanted(t *testing.T) {
 		})
 	}
 }
+
+func TestAllThatAClientWroteArrivesThoughItsAnswerCannot(t *testing.T) {
+	listener, client := listenAndDial(t)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	sent := make([]byte, 100<<10) // which fits in the socket
+	_, err = client.Write(sent)
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+
+	remote, service := net.Pipe()
+	spliced := make(chan error, 1)
+	go func() { spliced <- splice(t.Context(), arm(accepted), remote) }()
+	for range 2 { // the second returns once the first has failed to reach the client
+		_, err = io.WriteString(service, "echo")
+		require.NoError(t, err)
+	}
+	got, err := io.ReadAll(service)
+	require.NoError(t, err)
+	require.Len(t, got, len(sent))
+	require.NoError(t, <-spliced)
+}

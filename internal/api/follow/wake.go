@@ -29,20 +29,19 @@ func (s *Session) wake(ctx context.Context, found *apiv1.GetDesktopResponse) {
 }
 
 // wakeIfSlow calls wake now and then, until stop is called. A Session that only stays open starts nothing, or its user could never shut the guest down.
-func (s *Session) wakeIfSlow(ctx context.Context) (stop func()) {
+func (s *Session) wakeIfSlow(ctx context.Context, silence func() time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	asking.Go(func() {
 		for clock.Sleep(ctx, wakeAfter) == nil {
-			s.wakeIfSilent(ctx)
+			s.wakeIfSilent(ctx, silence())
 		}
 	})
 	return func() { cancel(); asking.Wait() }
 }
 
 // wakeIfSilent asks once for all the connections that wait, and then keeps them from asking for longer, the longer the silence.
-func (s *Session) wakeIfSilent(ctx context.Context) {
-	silence := s.gateway.Silence()
+func (s *Session) wakeIfSilent(ctx context.Context, silence time.Duration) {
 	if silence < wakeAfter || !s.waking.TryLock() {
 		return
 	}
