@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
 	"github.com/driftdesk/driftdesk/internal/storage/image/source"
 )
@@ -50,7 +51,7 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			if l := got.Label; l != nil {
 				show.Line(out, "it was that of %s%s, a %s guest with %d MiB of memory on image %s", l.Name, either(l.User == "", "", " (user "+l.User+")"), l.Guest, l.MemoryBytes>>20, l.Image)
 			} else {
-				show.Line(out, "the folder has no label, so the image could not be checked, and a disk that was grown ends at its last write: check the file systems on it")
+				show.Line(out, "the folder has no label, so its image and its size could not be checked: check the file systems on it")
 			}
 			if !got.Whole {
 				show.Line(out, "the copy is damaged or was still being filled, so some blocks may be older than they were: prefer another node's copy, or check the file systems on it")
@@ -63,6 +64,7 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 	}
 	cmd.Flags().StringArrayVar(&export.Layers, "layers", nil, "another `FOLDER` to look for layers in")
 	cmd.Flags().StringVar(&imageFile, "image", "", "the `FILE` that the desktop's image was imported from, in place of its layer")
+	cmd.Flags().TextVar((*config.Size)(&export.Size), "size", config.Size(0), "the `SIZE` of a disk that had been grown, if the folder has no label")
 	open = diskFileFlag(cmd)
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -24,6 +25,9 @@ type Export struct {
 
 	// Image, unless it is nil, is the disk that the desktop was made from. It stands in for a layer that is missing, or for all if there is no label.
 	Image *image.Source
+
+	// Size is that of a disk which had been grown, if there is no label to say so.
+	Size int64
 }
 
 // Exported says what an Export has found.
@@ -53,12 +57,12 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	}
 	defer overlay.Close()
 	got.Whole = whole
-	size := base.Size()
+	size := max(base.Size(), int64(page.Count(e.Size))*page.Size)
 	if got.Label != nil {
-		size = got.Label.DiskBytes
+		size = max(size, got.Label.DiskBytes)
 	}
-	for n, ok := overlay.Next(page.Number(page.Count(size))); ok; n, ok = overlay.Next(n + 1) { // it has been grown
-		size = n.Offset() + page.Size
+	if _, beyond := overlay.Next(page.Number(page.Count(size))); beyond {
+		return got, fmt.Errorf("the disk has writes beyond %s, so it had been grown: give its size with --size", show.Bytes(uint64(size)))
 	}
 	block := make([]byte, page.Size)
 	for n := page.Number(0); n.Offset() < size && err == nil; n++ {

@@ -6,8 +6,8 @@
 
 **Cause.** The size was taken from the image.
 
-**Fix.** The store is opened at the largest size, and the file reaches to its last block.
+**Fix.** The store is opened at the largest size, and the command is refused if a block lies beyond the size that it knows. `--size` gives the true one. A first fix ended the file at the last block, which still cut off a file system's unwritten end.
 
-**Cost.** None. Without a label, zeros at the end of a grown disk are still left off, as the command says.
+**Cost.** None.
 
 **Test.** `TestDisksAreSavedFromASiteThatHasLostEveryLedger`.

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -83,8 +84,10 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	require.NoFileExists(t, file+"5")
 	require.NoError(t, os.Remove(filepath.Join(moved, "label")))
 	short := w.write("short.raw", w.read(base)[:page.Size]) // as if the disk had been grown from that
-	require.Contains(t, w.must("node", "export", moved, file+"6", "--image", short, "--format", "raw"), "could not be checked")
-	require.Greater(t, len(w.read(file+"6")), page.Size)
+	grown := []string{"node", "export", moved, file + "6", "--image", short, "--format", "raw"}
+	require.Contains(t, w.on(desk).run(grown...).stderr, "give its size with --size")
+	require.Contains(t, w.must(append(grown, "--size", strconv.Itoa(len(disk.want)))...), "could not be checked")
+	require.Len(t, w.read(file+"6"), len(disk.want))
 	w.must("node", "export", moved, file+"3", "--image", base)
 	require.Equal(t, disk.want, w.read(file+"3"))
 
