@@ -6,8 +6,8 @@
 
 **Cause.** Placement counted each desktop once, and that tracker keeps a second copy. The default also ignored a cgroup's limit.
 
-**Fix.** Such a node offers the ledger half of its `memory`. The default is 90% of the least of the machine's memory and the limits of the daemon's cgroups.
+**Fix.** Such a node offers the ledger half of its `memory`. The default is 80% of the least of the machine's memory and the limits of the daemon's cgroups. It stayed at 90% at first, though the daemon takes up to 22% of its desktops' memory beside them.
 
-**Cost.** Such a node takes half as many desktops. A desktop of 5 GiB no longer fits one with 8 GiB.
+**Cost.** Such a node takes half as many desktops. A desktop of 5 GiB no longer fits one with 8 GiB. Any node with the default takes a ninth less.
 
 **Test.** `TestTheComparingTrackerHalvesWhatANodeOffers`, `TestTheLeastLimitOfTheCgroupsAboveCounts`.

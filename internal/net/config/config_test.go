@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -87,6 +88,9 @@ func TestNodeDefaults(t *testing.T) {
 	require.Equal(t, []string{":7400", ":7401", "/var/lib/driftdesk", "/run/driftdesk"}, []string{n.Listen, n.APIListen, n.DataDir, n.RunDir})
 	require.Equal(t, Duration(30*time.Second), n.FailoverAfter)
 	require.Greater(t, n.Memory, Size(64<<20))
+	var machine unix.Sysinfo_t
+	require.NoError(t, unix.Sysinfo(&machine))
+	require.Less(t, n.Memory/100*122, Size(machine.Totalram)*Size(machine.Unit), "a full node's daemon takes up to 22% more")
 }
 
 func TestBadNode(t *testing.T) {

@@ -50,7 +50,7 @@ type Node struct {
 	Listen        string       `toml:"listen,omitempty"`         // for other nodes; by default DefaultPort on all addresses
 	APIListen     string       `toml:"api_listen,omitempty"`     // for clients; by default DefaultAPIPort
 	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
-	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 90% of the machine's, or of its cgroup's limit
+	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
 	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
 	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
@@ -107,7 +107,7 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
-		Memory:        min(Size(machine.Totalram)*Size(machine.Unit), cgroupLimit(os.DirFS("/"))) / 10 * 9,
+		Memory:        min(Size(machine.Totalram)*Size(machine.Unit), cgroupLimit(os.DirFS("/"))) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
 		CollectAfter:  Duration(24 * time.Hour),
