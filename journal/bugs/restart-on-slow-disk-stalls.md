@@ -7,7 +7,7 @@
 **Cause.** The daemon synced its folders, its ledger and each replica, one after another, before it used them.
 
 **Fix.** A log can be resumed, which leaves the sync to its first `Sync`. An intact ledger starts at once, and its votes and acknowledgements wait for the disk as they always do. A hosted replica starts from what its files and spills show, and keeps the spills until it has synced.
-A replica in a cutover, or one with a torn tail, still syncs first.
+A replica in a cutover, or one with a torn tail, still synced first, [until later](restart-waits-for-torn-tail.md).
 
 **Cost.** None.
 

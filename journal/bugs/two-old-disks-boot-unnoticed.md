@@ -6,11 +6,14 @@
 
 **Cause.** Q1 accepts all three replicas in any incarnation, which is right for one bad disk. Nothing recorded that a quorum had been of that kind.
 
-**Fix.** Such a failover is recorded as `disk.doubted`, and `status` names the desktop for a day. The loss itself cannot be prevented.
-After a power cut every replica is unlisted. That is only an event, `disk.trusted`, unless two copies are damaged, missing or below the floor.
+**Fix.** Such a failover is recorded as `disk.doubted`, and `status` names the desktop for a day.
+After a power cut every replica is unlisted, so each now also says where its files come from. Two that are damaged, below the floor or copies raise the alarm. A copy is told by an [imprint](../marks.md) in the desktop's folder, or by a segment that is dated before its own birth, as `rsync` leaves it.
+A snapshot of a whole disk keeps all that, but not the time. So the alarm is also raised unless the three disks last ran, or last held a lease, within 20 s of each other.
 
-**Cost.** Two machines that restart together raise the alarm even if their disks are sound, since nothing tells them from two that were put back.
+**Cost.** Two machines that restart together raise the alarm even if their disks are sound. So does a power cut while a node is down, and a site whose nodes are switched off minutes apart. One small synced file for each replica.
 
-**Status** open. The writes are still lost, and no fix is possible while a write is acknowledged on two disks: both copies are gone. Two old disks in a power cut of the whole site give the event and no alarm.
+**Status** open, and no fix is possible. A write is acknowledged on two disks, and both have lost it.
+Nor can every such boot be told from a sound one. Let node C stop, let A and B be snapshotted in that moment, write on, cut the power, and restore both. All three disks now hold just what a power cut at that moment would have left.
+So only an alarm after every power cut would cover it, and that would tell an operator nothing. It gives the event `disk.trusted`.
 
-**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` in `internal/lab/sim`, and `TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags`, which is expected to fail.
+**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`. `TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags` plays that history, and is expected to fail.

@@ -99,3 +99,13 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 	}
 	return io.ReadAll(io.NewSectionReader(f, 0, size))
 }
+
+// Identify returns the identity of the file at path.
+func Identify(fs FS, path string) (Identity, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer f.Close()
+	return f.Identity()
+}

@@ -22,6 +22,6 @@ func (t *txn) noteCertainty(d *Desktop, c Certainty) {
 		t.note(Event{Action: "disk.trusted", Subject: d.Name, Detail: "all its replicas' machines had restarted; it has lost writes only if two of their disks were put back"})
 	case c == Doubtful:
 		d.Doubted = t.now
-		t.note(Event{Action: "disk.doubted", Subject: d.Name, Detail: "two of its replicas were damaged, lost or restarted at once, so it may lack acknowledged writes"})
+		t.note(Event{Action: "disk.doubted", Subject: d.Name, Detail: "two of its replicas were damaged, lost, restored or restarted at once, so it may lack acknowledged writes"})
 	}
 }

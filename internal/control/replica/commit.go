@@ -35,7 +35,7 @@ func (c *commit) run(r *Replica) {
 			return
 		}
 	}
-	c.err = c.write(r.Store())
+	c.err = c.write(r, r.Store())
 }
 
 func (c *commit) open(r *Replica) error {
@@ -64,7 +64,7 @@ func (c *commit) open(r *Replica) error {
 	return err
 }
 
-func (c *commit) write(s *store.Store) error {
+func (c *commit) write(r *Replica, s *store.Store) error {
 	// Tidying goes on beside commits. Only a writer that has outrun it is made to help.
 	for steps := 1 + c.size/tidyPerStep; steps > 0 && c.sync && !c.lazy && s.Overgrown(); steps-- {
 		_, err := s.Tidy()
@@ -76,7 +76,11 @@ func (c *commit) write(s *store.Store) error {
 		}
 	}
 	c.stamp = s.Stamp()
-	for _, ch := range slices.Concat(c.spilled, c.changes) {
+	changes := c.changes
+	if !c.lazy { // or else they are queued, since the first to be stored waits for a sync
+		changes = slices.Concat(c.spilled, changes)
+	}
+	for _, ch := range changes {
 		next := c.stamp
 		next.Opened = max(next.Opened, ch.opened)
 		if ch.position != nil {
@@ -87,6 +91,9 @@ func (c *commit) write(s *store.Store) error {
 		}
 		if ch.mend && s.Hash(ch.blocks[0].Number) != ch.blocks[0].Hash || len(ch.blocks) == 0 && next == c.stamp && !ch.touch {
 			continue
+		}
+		if err := r.keepDisplaced(s, ch); err != nil {
+			return err
 		}
 		if err := s.Append(ch.blocks, next); err != nil {
 			return err

@@ -82,7 +82,7 @@ func (d *doubt) refutedBy(p store.Position) bool {
 func (r *Replica) checkMark() {
 	m, words := mark.Open(r.cfg.Spills.FS, r.cfg.MarkPath, reachWords)
 	r.mark = m
-	at := r.stamp.Position
+	at := r.Held()
 	if words == nil {
 		if r.cfg.Marked {
 			r.doubt = &doubt{last: at, unmarked: true}

@@ -246,11 +246,14 @@ func (l *peerConn) copy(todo []page.Number) {
 }
 
 // excuse sends a peer a block as rotten, so that writes to others need not wait for the node that may still have it (D5).
-// That is only for a peer that has merely lagged in this term. Any other may hold a later version, or take that node's place.
+// It is not for a peer that would take that node's place, or whose own version can still take the rotten one's.
 func (l *peerConn) excuse(rot store.RotError) bool {
-	r := l.w.r
-	if l.w.role.Standby || l.found.Term != l.w.role.Term || l.peer.Replaces != l.peer.Member.Node || !r.cfg.Excuses() {
+	w := l.w
+	if w.role.Standby || !w.shared && l.found.Compare(w.base) >= 0 || l.peer.Replaces != l.peer.Member.Node || !w.r.cfg.Excuses() {
 		return false
+	}
+	if !w.shared {
+		w.unshown = append(w.unshown, rot)
 	}
 	if !l.written[rot.Number] {
 		l.w.excused = append(l.w.excused, rot)

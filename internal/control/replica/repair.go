@@ -33,7 +33,7 @@ func (r *Replica) Repair(rot *store.RotError, done func(error)) {
 		return
 	}
 	p := &repair{hash: rot.Hash, waiting: []func(error){done}, newest: Fetched{Block: store.Block{Number: rot.Number}}}
-	r.repairs[rot.Number] = p
+	r.repairs[rot.Number], r.reread = p, store.RotError{}
 	if r.relapsed(*rot) {
 		r.cfg.Loop.After(retryDisk, func() { r.fetch(rot, p, fetchTries) })
 		r.cfg.Changed()
@@ -95,6 +95,7 @@ func (r *Replica) fetch(rot *store.RotError, p *repair, tries int) {
 	default:
 		answer := answerAll(p.waiting)
 		r.lost, p.waiting = rot, nil
+		r.offer(rot.Number, r.mend) // a sector may have come back
 		r.fetch(rot, p, fetchTries)
 		answer(errLost(rot))
 		r.cfg.Changed()
@@ -108,6 +109,27 @@ func errLost(rot *store.RotError) error {
 // Lost returns a rotten block that no other replica has supplied, or nil. No peer that lacks it can
 // come into step, so the writer goes on asking for it until it is mended, overwritten or forfeited.
 func (r *Replica) Lost() *store.RotError { return r.lost }
+
+// Mended reports whether a block that was Lost, perhaps to an earlier host or daemon, is known to be so no more. If not, it finds out.
+func (r *Replica) Mended(rot store.RotError) bool {
+	switch {
+	case !r.Usable() || r.repairs[rot.Number] != nil || r.rereading:
+		return false
+	case r.reread == rot:
+		return true
+	}
+	var err error
+	r.rereading = true
+	r.cfg.Loop.Go(func() { _, err = r.Store().Get([]page.Number{rot.Number}) }, func() {
+		if again, ok := errors.AsType[*store.RotError](err); ok {
+			r.Repair(again, func(error) {})
+		} else if !errors.Is(err, store.ErrClosed) {
+			r.reread = rot
+		}
+		r.cfg.Loop.After(retryDisk, func() { r.rereading = false; r.cfg.Changed() })
+	})
+	return false
+}
 
 // writing reports whether a write to the block may have yet to reach the store.
 func (r *Replica) writing(n page.Number) bool {
@@ -134,48 +156,67 @@ func answerAll(waiting []func(error)) func(error) {
 }
 
 func (r *Replica) supply(to cluster.Node, f Fetch) {
-	var blocks []store.Block
-	var err error
-	position := r.stamp.Position
-	r.cfg.Loop.Go(func() { blocks, err = r.Store().Get([]page.Number{f.Number}) }, func() {
-		if rot, ok := errors.AsType[*store.RotError](err); ok && r.repairs[f.Number] == nil {
+	r.offer(f.Number, func(own Fetched) { r.cfg.Send(to, own) })
+}
+
+// offer passes on this replica's version of a block, or if that has rotted the one that it displaced.
+func (r *Replica) offer(n page.Number, use func(Fetched)) {
+	own, found := Fetched{Session: Session{Desktop: r.cfg.Desktop}, Position: r.stamp.Position}, false
+	var rot *store.RotError
+	r.cfg.Loop.Go(func() {
+		if blocks, err := r.Store().Get([]page.Number{n}); err == nil {
+			own.Block, found = blocks[0], true
+		} else if errors.As(err, &rot) {
+			own, found = r.displaced(n)
+		}
+	}, func() {
+		if rot != nil && r.repairs[n] == nil {
 			r.Repair(rot, func(error) {})
-		} else if err == nil {
-			r.cfg.Send(to, Fetched{f.Session, blocks[0], position})
+		}
+		if found && r.Usable() {
+			use(own)
 		}
 	})
 }
 
 // mend takes another replica's copy of a rotten block. The others may all hold a later write in its place,
-// which was never acknowledged and missed this disk. A writer that has shown its disk to nobody takes that instead.
+// which was never acknowledged and missed this disk. A writer that has shown that block to nobody takes that instead.
 func (r *Replica) mend(f Fetched) {
 	b := f.Block
 	p, content := r.repairs[b.Number], make([]byte, page.Size)
 	if p == nil || p.mending || b.Unpack(content) != nil || b.Hash != page.Absent && page.Sum(content) != b.Hash {
 		return
 	}
-	switch w := r.writer; {
-	case b.Hash == p.hash && w != nil && slices.Contains(w.excused, store.RotError{Number: b.Number, Hash: b.Hash}):
-		if !r.writing(b.Number) && r.Store().Hash(b.Number) == b.Hash && !r.cfg.Leaving() { // or else it is asked for again
-			w.excused = slices.DeleteFunc(w.excused, func(rot store.RotError) bool { return rot.Number == b.Number })
+	switch w, rot := r.writer, (store.RotError{Number: b.Number, Hash: p.hash}); {
+	case b.Hash == p.hash && w != nil && slices.Contains(w.excused, rot):
+		if r.mayReplace(rot) { // or else it is asked for again
 			r.replace(b)
 		}
 	case b.Hash == p.hash:
 		p.mending = true
 		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() {
-			r.noteMended(store.RotError{Number: b.Number, Hash: b.Hash})
+			r.noteMended(rot)
 			r.endRepair(b.Number)(nil)
 		}})
 	case w != nil && !w.shared && !w.role.Standby && f.Position.Compare(w.base) >= 0:
+		r.replace(b)
+	case w != nil && slices.Contains(w.unshown, rot) && f.Position.Compare(w.base) >= 0 && f.Position.Term != w.role.Term && r.mayReplace(rot):
 		r.replace(b)
 	case f.Position.Compare(p.newest.Position) > 0:
 		p.newest = f
 	}
 }
 
+// mayReplace reports whether a write to a rotten block would undo no other, and change no disk that is being handed over.
+func (r *Replica) mayReplace(rot store.RotError) bool {
+	return !r.writing(rot.Number) && r.Store().Hash(rot.Number) == rot.Hash && !r.cfg.Leaving()
+}
+
 // replace ends a repair with a write, which the peers get too.
 func (r *Replica) replace(b store.Block) {
+	w, same := r.writer, func(rot store.RotError) bool { return rot.Number == b.Number }
+	w.excused, w.unshown = slices.DeleteFunc(w.excused, same), slices.DeleteFunc(w.unshown, same)
 	answer := r.endRepair(b.Number)
-	r.writer.Write([]store.Block{b}, false, func(error) {})
+	w.Write([]store.Block{b}, false, func(error) {})
 	r.flush(func() { answer(nil) })
 }

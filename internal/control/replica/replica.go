@@ -55,7 +55,7 @@ type Config struct {
 	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
 	Copies, Tidying *Throttle
 
-	// Hosted means that this node runs the desktop, and that no cutover needs to know what the replica has synced.
+	// Hosted means that this node runs the desktop, or is about to, so that the replica opens without a sync.
 	Hosted bool
 
 	// Marked means that an earlier daemon has left a mark, so that one which is missing has been removed.
@@ -121,10 +121,12 @@ type Replica struct {
 	fence store.Term     // no lower term may write
 	whole bool           // the last change that was queued carried a position
 
-	writer  *Writer
-	session *session
-	repairs map[page.Number]*repair
-	lost    *store.RotError // one of them
+	writer    *Writer
+	session   *session
+	repairs   map[page.Number]*repair
+	lost      *store.RotError // one of them
+	reread    store.RotError  // the last that Mended has found sound
+	rereading bool
 	relapses
 	reads reads
 }
@@ -165,7 +167,10 @@ func (r *Replica) Err() error { return r.err }
 // Idle reports whether the replica is usable and has synced all that it was given.
 func (r *Replica) Idle() bool { return r.Usable() && len(r.queue) == 0 }
 
-// Stamp returns what is durable.
+// Resuming reports whether the replica has yet to sync what it was opened with.
+func (r *Replica) Resuming() bool { return r.resuming }
+
+// Stamp returns what is durable, unless the replica is Resuming.
 func (r *Replica) Stamp() store.Stamp { return r.stamp }
 
 // Waiting returns how long the oldest change that is not yet durable has waited for the disk.
@@ -297,9 +302,6 @@ func (r *Replica) committed(job *commit) {
 		return
 	}
 	r.stamp, r.tree = job.stamp, job.tree
-	if r.stamp.Position.Term.Compare(r.fence) > 0 {
-		r.fence = r.stamp.Position.Term
-	}
 	if r.resuming = job.lazy; job.first {
 		r.files = job.files
 		for _, f := range r.files {
@@ -307,8 +309,11 @@ func (r *Replica) committed(job *commit) {
 		}
 		r.checkMark()
 	}
+	if term := r.Held().Term; term.Compare(r.fence) > 0 {
+		r.fence = term
+	}
 	if r.resuming {
-		r.enqueue(change{})
+		r.requeue(job.spilled)
 	}
 	r.setMark()
 	r.queue = r.queue[len(group):]

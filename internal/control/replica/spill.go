@@ -130,6 +130,14 @@ func (r *Replica) stage() {
 	}
 }
 
+// requeue shows an earlier daemon's spills as that did, and has them synced with all that the store was opened with.
+func (r *Replica) requeue(spilled []change) {
+	for _, c := range append(spilled, change{}) {
+		r.enqueue(c)
+	}
+	r.stage()
+}
+
 // unstage follows the sync of the first changes of the queue.
 func (r *Replica) unstage(synced []change) {
 	for _, c := range synced[:min(len(synced), r.staged)] {

@@ -54,6 +54,7 @@ type Writer struct {
 	writes   []write        // not yet acknowledged, oldest first
 	conns    []*peerConn
 	excused  []store.RotError // that some peer has been sent as rotten
+	unshown  []store.RotError // those that were rotten before the term was shared, so that nobody has read them in it
 	sessions uint64
 	listing  *listing
 	late     *loop.Alarm // for when a write has waited spillAfter

@@ -137,6 +137,7 @@ type Agent struct {
 	inherits        bool                            // it is joining after a daemon of this incarnation that kept marks
 	swept           bool                            // every folder that the daemon found is in use, or on its way out
 	loans           loans
+	origins         origins
 	vitals          *vitals
 	space           ledger.Space // as last measured
 	standing        *standing
@@ -191,6 +192,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.origins = a.findOrigins(folders)
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,

@@ -214,7 +214,7 @@ func (d *desktop) syncArrival() {
 	if listed := slices.Contains(a.Replicas, self); listed != v.listed || d.replica == nil || !d.replica.Usable() {
 		v.listed, v.party = listed, nil
 	}
-	if v.party == nil && d.replica != nil && d.replica.Usable() {
+	if v.party == nil && d.replica != nil && d.replica.Usable() && !d.replica.Resuming() {
 		v.party = v.join(a)
 	}
 	if destination, ok := v.party.(*handoff.Destination); ok && v.image != nil && !v.ran && d.machine == nil && !a.Stopped {

@@ -187,7 +187,7 @@ func (d *desktop) openReplica() {
 		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
 		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)), MarkPath: d.markPath(d.Dir(d.name, d.replicaID)),
 		Unlist: func(done func(error)) { d.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
-		Hosted:  d.record.HostedBy(d.cfg.Self) && d.record.Attempt == nil,
+		Hosted:  d.record.HostedBy(d.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.cfg.Self.Node,
 		Marked:  d.marked(),
 		Excuses: func() bool { return d.ledger.Guarded() && !d.othersLive() },
 		Room:    &d.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },

@@ -22,14 +22,16 @@ type Read struct {
 // Reading answers it.
 type Reading struct {
 	Read
-	Position store.Position
+	Position   store.Position
+	Provenance Provenance `cbor:",omitzero"`
 }
 
 // A failover is the leader's reading of a desktop's replicas in one epoch.
 type failover struct {
-	read      Read
-	began     clock.Time
-	positions map[cluster.Member]store.Position
+	read        Read
+	began       clock.Time
+	positions   map[cluster.Member]store.Position
+	provenances map[cluster.Node]Provenance
 }
 
 func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unlistings} }
@@ -37,14 +39,14 @@ func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unl
 func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
 	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.replica != nil && d.replica.Idle() && d.replicaID == d.record.Spec.ID {
-		a.Send(from, Reading{r, d.replica.Stamp().Position})
+		a.Send(from, Reading{r, d.replica.Stamp().Position, d.provenance()})
 	}
 }
 
 func (e *task) poll() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
-		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}}
+		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}}
 	}
 	for _, r := range e.record.Replicas {
 		m := e.ledger.Member(r.Node)
@@ -58,7 +60,7 @@ func (e *task) poll() {
 
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
 	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
-		e.failover.positions[from] = r.Position
+		e.failover.positions[from], e.failover.provenances[from.Node] = r.Position, r.Provenance
 		e.assign()
 	}
 }
@@ -104,19 +106,22 @@ func (e *task) assign() {
 func (e *task) certainty() ledger.Certainty {
 	rec := e.record
 	var listed, spoiled int
+	var sound []Provenance
 	for _, m := range rec.Replicas {
 		p, read := e.failover.positions[e.ledger.Member(m.Node)]
 		switch {
 		case read && e.ledger.Member(m.Node) == m:
 			listed++
-		case !read || m.Incarnation == 0 || p.Compare(rec.Floor) < 0:
+		case !read || m.Incarnation == 0 || p.Compare(rec.Floor) < 0 || e.failover.provenances[m.Node].Copied:
 			spoiled++
+		default:
+			sound = append(sound, e.failover.provenances[m.Node])
 		}
 	}
 	switch {
 	case listed >= len(rec.Replicas)-1 && listed > 0 || rec.Floor == store.Position{}: // the second has acknowledged no write
 		return ledger.Sure
-	case listed == 0 && spoiled < 2:
+	case listed == 0 && spoiled < 2 && onePowerCut(sound):
 		return ledger.Trusting
 	}
 	return ledger.Doubtful

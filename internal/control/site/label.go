@@ -2,6 +2,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"path"
@@ -64,7 +65,7 @@ func (a *Agent) writeLabels() {
 	l := a.unlabelled[0]
 	dir := a.Dir(l.Name, l.ID)
 	var err error
-	a.cfg.Loop.Go(func() { err = l.write(a.cfg.FS, dir) }, func() {
+	a.cfg.Loop.Go(func() { err = cmp.Or(imprint(a.cfg.FS, dir), l.write(a.cfg.FS, dir)) }, func() {
 		if d := a.desktops[l.Name]; err != nil && d != nil {
 			a.cfg.Loop.After(retryRemoval, func() { d.label = nil; d.reconcile() })
 		}

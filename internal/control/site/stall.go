@@ -97,7 +97,7 @@ func (d *desktop) reportRot() {
 	if d.replica != nil && d.replica.Lost() != nil {
 		rot = *d.replica.Lost()
 	}
-	if rot != d.record.Rot {
+	if rot != d.record.Rot && (rot != store.RotError{} || d.replica != nil && d.replica.Mended(d.record.Rot)) {
 		d.propose(ledger.SetRot{Name: d.name, Epoch: d.record.Epoch, Rot: rot})
 	}
 }

@@ -74,6 +74,9 @@ func (v *vitals) partners() []cluster.Node {
 // The probe's file begins with the date at which the node last held its lease, in Unix nanoseconds, or zero.
 func probePath(dir string) string { return path.Join(dir, "probe") }
 
+// probeRan is the offset in that file of the date at which it was written.
+const probeRan = 8
+
 // lastStopped returns the latest date at which an earlier daemon can have held the lease, or zero. It blocks.
 func lastStopped(cfg Config) time.Time {
 	content, _ := vfs.ReadFile(cfg.FS, probePath(cfg.Dir))
@@ -102,6 +105,7 @@ func (v *vitals) sync() {
 	defer f.Close()
 	content := make([]byte, page.Size)
 	binary.LittleEndian.PutUint64(content, uint64(v.leasedAt.Load()))
+	binary.LittleEndian.PutUint64(content[probeRan:], uint64(v.cfg.Loop.Wall().UnixNano()))
 	if _, err = f.WriteAt(content, 0); err == nil {
 		_, err = f.ReadAt(content, 0)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 func TestFullDisk(t *testing.T) {
@@ -144,7 +145,13 @@ func TestRottenBlockWaitsForTheNodeThatHasIt(t *testing.T) {
 		down := s.node("a/1").crash()
 		s.run(maxRoundTrip)
 		lagging.stop()
-		s.waitsForRot()
+		s.until("the ledger hears of the block", s.failoverAfter+restWithin, func() bool { return s.d.record.Rotten() })
+		s.run(restWithin)
+		require.ErrorContains(s, s.node("a/2").daemon.agent.Hosting(s.d.name).Trouble, "has rotted")
+		for _, n := range s.site("a")[1:] { // nothing has been guessed
+			_, err := n.daemon.agent.Replica(s.d.name).Store().Get(blocks[:1])
+			require.Equal(s, &store.RotError{Number: blocks[0], Hash: s.d.disk[0][0].content.Hash}, err)
+		}
 		s.d.idle = false
 		down.heal()
 	})

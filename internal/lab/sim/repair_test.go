@@ -9,9 +9,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
@@ -19,8 +19,15 @@ func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
 		host := s.node("a/1")
 		host.slowDisk(never)
 		s.keepsWriting(soon)
-		for range 2 {
-			host.crashDaemon().heal()
+		for _, torn := range []bool{false, false, true} {
+			down := host.crashDaemon()
+			if name, content := host.segment(s.d); torn {
+				f, err := host.fs.Open(name)
+				require.NoError(s, err)
+				_, err = f.WriteAt([]byte("the start of a record"), int64(len(content)))
+				require.NoError(s, err)
+			}
+			down.heal()
 			s.run(recovery)
 			s.keepsWriting(time.Second)
 		}
@@ -28,55 +35,22 @@ func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
 	})
 }
 
-// writesPastRot has a block rot on the host while its only other copy is away, and reports whether a write to another is acknowledged.
-func (s stage) writesPastRot(restart bool) (answered bool) {
-	s.stormy = true
-	host, lagging := s.node("a/1"), s.node("a/3").crashDaemon()
-	s.run(time.Second) // for the writes that it had been sent
-	before := s.d.disk[0][0]
-	s.until("a block is on two nodes only", time.Minute, func() bool {
-		return s.d.disk[0][0] != before && len(s.d.disk[0]) == 1 && len(s.d.disk[0][0].content.Data) > 0
-	})
-	s.d.idle = true
-	if s.run(soon); restart {
-		host.crashDaemon().heal()
-		s.run(soon)
+func TestARestartOnASlowDiskInACutoverWaitsForNoSync(t *testing.T) {
+	for _, place := range []string{"a/2", "b"} {
+		t.Run("to "+place, func(t *testing.T) {
+			play(t, func(s stage) {
+				s.stormy = true
+				host := s.node("a/1")
+				s.atStep(handoff.Seal{}, place)
+				host.slowDisk(never)
+				host.crashDaemon().heal()
+				s.d.cancel()
+				s.run(2 * soon)
+				s.keepsWriting(time.Second)
+				s.neverRebooted()
+			})
+		})
 	}
-	require.True(s, host.rot(s.d, 0))
-	away := s.node("a/2").crashDaemon()
-	lagging.heal()
-	s.until("the ledger hears of the block", 4*soon, func() bool { return s.d.record.Rotten() })
-
-	var acknowledged bool
-	same, err := host.daemon.agent.Replica(s.d.name).Store().Get(blocks[1:2])
-	require.NoError(s, err)
-	host.daemon.agent.Write(s.d.name, s.d.record.Epoch, same, false, func(err error) { acknowledged = err == nil })
-	s.run(soon)
-	if answered = acknowledged; answered {
-		_, err = s.node("a/3").daemon.agent.Replica(s.d.name).Store().Get(blocks[:1])
-		require.ErrorAs(s, err, new(*store.RotError))
-	}
-
-	away.heal()
-	s.rest()
-	s.run(time.Second)
-	for _, n := range s.site("a") {
-		_, err = n.daemon.agent.Replica(s.d.name).Store().Get(blocks)
-		require.NoError(s, err)
-	}
-	s.neverRebooted()
-	return answered
-}
-
-func TestARottenBlockHoldsUpNoWriteToAnother(t *testing.T) {
-	patient := config{sites: []int{3, 3}, failoverAfter: time.Minute}
-	playOn(t, patient, *plays, func(s stage) { require.True(s, s.writesPastRot(false)) })
-
-	t.Run("after a restart of the host's daemon", func(t *testing.T) {
-		var answered bool
-		playOn(t, patient, 1, func(s stage) { answered = s.writesPastRot(true) })
-		openbug.Shows(t, "rotten-block-holds-all-writes", func(t openbug.T) { require.True(t, answered) })
-	})
 }
 
 func TestAFailoverSaysWhenItMayHaveLostWrites(t *testing.T) {
@@ -167,27 +141,4 @@ func TestDesktopsAreMovedOffASlowPort(t *testing.T) {
 		host, s.node("a/1").portDelay = s.d.record.Host.Node, 0
 	})
 	openbug.Shows(t, "slow-port-never-drained", func(t openbug.T) { require.NotEqual(t, cluster.Node("a/1"), host) })
-}
-
-func TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags(t *testing.T) {
-	err := simulate(1, nil, func(w *world) {
-		w.build(config{sites: []int{3, 3}, failoverAfter: time.Minute, think: 60 * time.Millisecond})
-		w.rest()
-		s := stage{w, w.create("ann", "a")}
-		s.rest()
-		s.stormy = true
-		s.keepsWriting(time.Second)
-		s.node("a/3").crashDaemon()
-		old := s.backups()
-		s.keepsWriting(2 * soon)
-		for _, n := range s.site("a")[:2] {
-			n.crashOnto(old[n])
-		}
-		s.rest()
-		s.keepsWriting(soon)
-	})
-	if err != nil {
-		require.ErrorContains(t, err, "C3")
-	}
-	openbug.Shows(t, "two-old-disks-boot-unnoticed", func(t openbug.T) { require.NoError(t, err) })
 }

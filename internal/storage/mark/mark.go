@@ -12,19 +12,12 @@ import (
 	"errors"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
-const (
-	wordSize, checksumSize = 8, 4
-
-	// slack is the longest from taking a mark's imprint to writing it.
-	slack = 50 * time.Millisecond
-	tries = 3
-)
+const wordSize, checksumSize = 8, 4
 
 // A Mark is for one goroutine at a time. Its file must be in memory, so that no call waits.
 type Mark struct {
@@ -41,7 +34,7 @@ type Mark struct {
 func Open(fs vfs.FS, path string, count int) (m *Mark, words []uint64) {
 	data, _ := vfs.ReadFile(fs, path) // one that cannot be read is missing
 	m, words = &Mark{fs: fs, path: path}, decode(data, count)
-	m.copied = words != nil && !ReadImprint(data[count*wordSize:]).Fits(fs, path, slack)
+	m.copied = words != nil && !ReadImprint(data[count*wordSize:]).Fits(fs, path)
 	return m, words
 }
 
@@ -82,14 +75,10 @@ func (m *Mark) write() (err error) {
 	for _, word := range m.words {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
-	for try := 1; ; try++ {
-		imprint := NewImprint(m.id)
-		all := imprint.Append(data)
-		_, err = m.file.WriteAt(binary.LittleEndian.AppendUint32(all, record.Checksum(all)), 0)
-		if err != nil || time.Since(imprint.At) < slack || try == tries { // or else the daemon has stood still in between
-			return err
-		}
-	}
+	return writeImprinted(m.file, m.id, func(i Imprint) []byte {
+		all := i.Append(data)
+		return binary.LittleEndian.AppendUint32(all, record.Checksum(all))
+	})
 }
 
 // open does not empty a mark, which a crash would then leave missing.

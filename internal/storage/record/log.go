@@ -50,6 +50,9 @@ type Log struct {
 // Append adds a record whose body, if any, is the given parts joined.
 // The body ends at End.
 func (l *Log) Append(head []byte, body ...[]byte) error {
+	if l.resumed { // a record must not be written over a torn tail that a crash could bring back
+		_ = l.Sync()
+	}
 	if l.refusal != nil {
 		return l.refusal
 	}
@@ -125,11 +128,7 @@ func (l *Log) Seal(summary []byte) error {
 	if err := l.Append(summary, binary.LittleEndian.AppendUint64(nil, uint64(l.end))); err != nil {
 		return err
 	}
-	finish := l.trimAndSync
-	if l.resumed {
-		finish = l.settle
-	}
-	if err := finish(); err != nil {
+	if err := l.trimAndSync(); err != nil {
 		return l.fail(err)
 	}
 	l.refusal = errSealed

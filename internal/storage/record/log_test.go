@@ -147,7 +147,8 @@ func TestARecordBehindATornOneNeverComesBack(t *testing.T) {
 	torn := l.End()
 	require.NoError(t, l.Append([]byte("torn")))
 	require.NoError(t, l.Append([]byte("orphan")))
-	require.NoError(t, fs.Flip(path, torn))
+	_, err := l.file.WriteAt(make([]byte, Overhead+len("torn")), torn)
+	require.NoError(t, err)
 
 	l, _ = mustLoad(t, fs)
 	require.NoError(t, l.Append([]byte("same")))

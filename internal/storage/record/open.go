@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
@@ -17,7 +16,7 @@ func Open(fs vfs.FS, path string, visit func(Record) error) (*Log, error) {
 	return openAndRecover(fs, path, visit, false)
 }
 
-// Resume is Open, but leaves it to the first Sync to make what it visited durable, unless it has had to drop a torn tail.
+// Resume is Open, but leaves it to the first Sync to make what it visited durable, and to drop a torn tail.
 func Resume(fs vfs.FS, path string, visit func(Record) error) (*Log, error) {
 	return openAndRecover(fs, path, visit, true)
 }
@@ -33,7 +32,7 @@ func openAndRecover(fs vfs.FS, path string, visit func(Record) error, lazily boo
 	if err = l.replay(watermark, visit); err == nil {
 		err = l.recover(visit)
 	}
-	if l.resumed = err == nil && lazily && l.endsInZeros(); err == nil && !l.resumed {
+	if l.resumed = err == nil && lazily; err == nil && !l.resumed {
 		err = l.settle()
 	}
 	return l.opened(err)
@@ -118,11 +117,11 @@ func (l *Log) replay(watermark int64, visit func(Record) error) error {
 	return nil
 }
 
-// recover visits the whole records past the watermark.
+// recover visits the whole records past the watermark, even if their bodies have rotted.
 func (l *Log) recover(visit func(Record) error) error {
 	for {
 		r, err := l.rewriteNext()
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, errTorn) {
 			return nil
 		}
 		if err != nil {
@@ -135,14 +134,6 @@ func (l *Log) recover(visit func(Record) error) error {
 	}
 }
 
-func (l *Log) endsInZeros() bool {
-	if l.size-l.end > 2*maxRunway {
-		return false
-	}
-	tail := make([]byte, l.size-l.end)
-	return readAt(l.file, tail, l.end) == nil && !slices.ContainsFunc(tail, func(b byte) bool { return b != 0 })
-}
-
 // settle drops what follows the records, and syncs. It syncs the folder too, since an earlier Create may not have.
 func (l *Log) settle() error {
 	l.resumed = false
@@ -152,24 +143,15 @@ func (l *Log) settle() error {
 	return l.fs.SyncDir(filepath.Dir(l.path))
 }
 
-// rewriteNext checks the record at l.end, body included, and writes it again in
+// rewriteNext checks the record at l.end, and writes it again in
 // place. A sync alone would not make it durable: if an earlier sync failed, the
 // kernel still shows the record, but has marked its pages clean.
 func (l *Log) rewriteNext() (Record, error) {
-	r, err := readRecord(l.file, l.end, l.size)
-	if err != nil {
-		return Record{}, err
-	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	length := int(r.End - l.end)
-	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	if err := readAt(l.file, *buffer, l.end); err != nil {
-		return Record{}, err
+	r, err := readUnsynced(l.file, l.end, l.size, buffer)
+	if err == nil {
+		_, err = l.file.WriteAt(*buffer, l.end)
 	}
-	if Checksum((*buffer)[r.Body-l.end:]) != r.bodyChecksum {
-		return Record{}, badRecord(l.end)
-	}
-	_, err = l.file.WriteAt(*buffer, l.end)
 	return r, err
 }

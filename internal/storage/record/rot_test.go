@@ -1,27 +1,70 @@
 package record
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-func TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
+// afterPowerCuts returns disks whose log has synced a record just before the power failed. Some have its watermark.
+func afterPowerCuts(t *testing.T, head, body string) (disks []*memfs.FS, end int64) {
 	fs := memfs.New()
 	l, _ := mustLoad(t, fs)
-	require.NoError(t, l.Append([]byte("synced")))
+	require.NoError(t, l.Append([]byte(head), []byte(body)))
 	require.NoError(t, l.Sync())
+	for seed := range uint64(20) {
+		disks = append(disks, fs.Clone())
+		disks[seed].Crash(rand.New(rand.NewPCG(seed, 0)))
+	}
+	return disks, l.End()
+}
+
+func TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
+	t.Run("in its head", func(t *testing.T) {
+		disks, end := afterPowerCuts(t, "synced", "")
+		for _, fs := range disks {
+			require.NoError(t, fs.Flip(path, end-1))
+			_, _, err := load(fs)
+			require.ErrorIs(t, err, ErrDamaged)
+		}
+	})
+	t.Run("in its body, which its owner mends", func(t *testing.T) {
+		disks, end := afterPowerCuts(t, "synced", strings.Repeat("body", 1000))
+		for _, fs := range disks {
+			require.NoError(t, fs.Flip(path, end-1000))
+			_, contents := mustLoad(t, fs)
+			require.Len(t, contents, 1)
+		}
+	})
+}
+
+func TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
+	disks, _ := afterPowerCuts(t, strings.Repeat("head", 1000), "")
 	openbug.Shows(t, "rot-taken-for-torn", func(b openbug.T) {
-		for seed := range uint64(20) { // of which some keep the watermark from the disk
-			after := fs.Clone()
-			after.Crash(rand.New(rand.NewPCG(seed, 0)))
-			require.NoError(t, after.Flip(path, l.End()-1))
-			_, _, err := load(after)
+		for _, fs := range disks {
+			f, err := fs.Open(path)
+			require.NoError(t, err)
+			_, err = f.WriteAt(make([]byte, sectorSize), sectorSize)
+			require.NoError(t, err)
+			_, _, err = load(fs)
 			require.ErrorIs(b, err, ErrDamaged)
 		}
 	})
+}
+
+func TestResumingOnATornTailWaitsForNoSync(t *testing.T) {
+	fs, l := twoRecords(t)
+	require.NoError(t, l.Append([]byte(strings.Repeat("torn", 1000))))
+	require.NoError(t, l.file.Truncate(l.End()-1))
+	require.NoError(t, l.file.Sync())
+	l, err := Resume(vfs.AroundSyncs(fs, func(func() error) error { return errors.ErrUnsupported }), path, func(Record) error { return nil })
+	require.NoError(t, err)
+	require.ErrorIs(t, l.Append([]byte("next")), errors.ErrUnsupported, "the tail goes for good before it is written over")
 }

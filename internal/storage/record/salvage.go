@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
@@ -20,7 +21,10 @@ func Salvage(fs vfs.FS, path string, visit func(Record)) (l *Log, whole bool, er
 	}
 	for at := int64(Start); at < size; {
 		found, err := readRecord(r, at, size)
-		if at >= watermark && (err != nil || Checksum(content[found.Body:found.End]) != found.bodyChecksum) {
+		if at >= watermark {
+			found, err = readUnsynced(r, at, size, new([]byte))
+		}
+		if errors.Is(err, errTorn) {
 			break
 		} else if err != nil {
 			at, whole = at+1, false

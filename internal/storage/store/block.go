@@ -26,6 +26,9 @@ func Rotten(rot RotError) Block {
 	return Block{Number: rot.Number, Hash: rot.Hash, Data: []byte(rottenData)}
 }
 
+// IsRotten reports whether Rotten made the block.
+func (b Block) IsRotten() bool { return string(b.Data) == rottenData }
+
 // rottenData is no page's encoding, since that begins with a page's length.
 const rottenData = "\x00rotten"
 

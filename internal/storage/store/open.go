@@ -176,3 +176,13 @@ func Remove(fs vfs.FS, dir string) error {
 	}
 	return fs.SyncDir(filepath.Dir(filepath.Clean(dir)))
 }
+
+// Backdated reports whether the file that the store in dir last wrote to has since been replaced by a copy that kept its date.
+func Backdated(fs vfs.FS, dir string) bool {
+	spans, _ := listSegments(fs, dir)
+	if len(spans) == 0 {
+		return false
+	}
+	id, err := vfs.Identify(fs, spans[len(spans)-1].path(dir))
+	return err == nil && id.Backdated
+}

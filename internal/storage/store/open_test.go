@@ -1,11 +1,15 @@
 package store
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
@@ -37,4 +41,20 @@ func FuzzOpen(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, raw.Data, got[0].Data)
 	})
+}
+
+func TestACopyThatKeepsItsDateIsBackdated(t *testing.T) {
+	dir := t.TempDir()
+	s, err := Open(vfs.OS, dir, 1)
+	require.NoError(t, err)
+	defer s.Close()
+	require.False(t, Backdated(vfs.OS, dir))
+
+	name, then := s.newest().path(dir), time.Now().Add(-time.Minute)
+	var stat unix.Statx_t
+	if require.NoError(t, unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_BTIME, &stat)); stat.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("this file system keeps no time of birth")
+	}
+	require.NoError(t, os.Chtimes(name, then, then))
+	require.True(t, Backdated(vfs.OS, dir))
 }
