@@ -80,9 +80,7 @@ func places(e *apiv1.Erasure) string {
 
 func printRestored(w io.Writer, d *apiv1.Desktop) {
 	printState(w, d)
-	if d.GetUser() != "" && len(d.GetTokens()) == 0 {
-		show.Line(w, "user %s needs a new token: see 'driftdesk token issue'", d.GetUser())
-	}
+	printIfTokenless(w, d)
 }
 
 func newDesktopDeletedCommand() *cobra.Command {

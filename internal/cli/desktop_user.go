@@ -24,6 +24,13 @@ func newDesktopAssignCommand() *cobra.Command {
 
 func printUser(w io.Writer, d *apiv1.Desktop) {
 	show.Line(w, "%s belongs to %s", d.GetName(), either(d.GetUser() == "", "nobody", "user "+d.GetUser()))
+	printIfTokenless(w, d)
+}
+
+func printIfTokenless(w io.Writer, d *apiv1.Desktop) {
+	if d.GetUser() != "" && len(d.GetTokens()) == 0 {
+		show.Line(w, "user %s needs a new token: see 'driftdesk token issue'", d.GetUser())
+	}
 }
 
 func newDesktopPinCommand() *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -36,5 +37,30 @@ func listenPrivately(ctx context.Context, path string) (net.Listener, error) {
 		err := socket.Control(func(fd uintptr) { chmodErr = syscall.Fchmod(int(fd), 0o600) })
 		return errors.Join(err, chmodErr)
 	}}
+	listener, err := private.Listen(ctx, "unix", path)
+	if !errors.Is(err, syscall.EADDRINUSE) {
+		return listener, err
+	}
+	// The lock keeps two commands that find the same dead socket from removing each other's new one.
+	folder, failure := os.Open(filepath.Dir(path))
+	if failure != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	if syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil || !isDeadSocket(ctx, path) || os.Remove(path) != nil {
+		return nil, err
+	}
 	return private.Listen(ctx, "unix", path)
+}
+
+// isDeadSocket reports whether the file is a socket whose process has gone. It asks for the wrong kind of connection, so a live one notices nothing.
+func isDeadSocket(ctx context.Context, path string) bool {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return false
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "unixgram", path)
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -215,6 +215,9 @@ func assigningCuts(w *world) {
 	require.Regexp(w.t, "recovered .* ask for a new token", c.said())
 	require.NotContains(w.t, c.said(), "revoked")
 	second.connect("shared", "--follow=false").dial()
+	require.Contains(w.t, w.must("desktop", "assign", "shared", "--user", ann), "needs a new token")
+	w.must("desktop", "delete", "shared")
+	require.Equal(w.t, ann+" has no tokens\n", w.must("token", "revoke", ann))
 }
 
 // revocationWaits also has every daemon that heard of the revocation restart before it can be passed on.
