@@ -9,6 +9,8 @@
  *   N            attempts: 1, or 2 for a retry with the first attempt's messages still about
  *   INSIDE       1 for a move inside a site, where node 1 is the source's host (X1)
  *   REPLICAS     of an attempt: 3, or 2 (X4)
+ *   PAIRED       1 for two replicas by the rules P1 to P3, which let the host's NO end a freeze
+ *   PEER_FAULT   1 makes the only fault a peer that stops for good, and checks that the freeze ends without it
  *   FAULTS       restarts of nodes and of daemons (X2), damaged copies and lost nodes (X5); unset, any number
  *   LOSSES       how many of those may cost a disk or part of one
  *   HOST_FAULTS  0 spares the hosts' machines and leases, but not their daemons: memory must then survive
@@ -37,8 +39,14 @@
 #ifndef INSIDE
 #define INSIDE 0
 #endif
+#ifndef PAIRED
+#define PAIRED 0
+#endif
 #ifndef REPLICAS
-#define REPLICAS 3
+#define REPLICAS (3 - PAIRED)
+#endif
+#ifndef PEER_FAULT
+#define PEER_FAULT 0
 #endif
 #ifndef LOSSES
 #define LOSSES 1
@@ -111,6 +119,8 @@ typedef Attempt {
   unsigned sealed : 3;
   unsigned openAcks : 3;
   bit has;                   /* a replica reports OPEN to its ledger */
+  bit peerHas;               /* paired: the peer does */
+  bit ceded;               /* paired, in the source's ledger: it will not close the attempt on the host's NO */
   bit abandon;               /* the source's host reports resuming to its ledger */
   unsigned noListed : 3;     /* NO, from a listed replica */
   unsigned noAny : 3;        /* NO, from any */
@@ -181,7 +191,7 @@ bit dstRan, acked;
 #define C5_MEMORY    WITHIN(5, HOST_FAULTS || !(srcBooted || booted))
 /* When nothing but a fault can happen, the desktop runs and its write is acknowledged, unless it ended with its site. */
 #define MAY_WRITE    (SUM(DST_RUNS) || (INSIDE && SRC_RUNS && armed == N))
-#define C5           CLAIM(5, BEYOND || (siteDead && gone) || (RUNNING == 1 && (acked || !MAY_WRITE)))
+#define C5           CLAIM(5, BEYOND || (siteDead && gone) || (RUNNING == 1 && (acked || !MAY_WRITE || PEER_FAULT)))
 
 /* Acknowledgements that nobody waits for are never read again, so clearing them only saves states. */
 #define DROP_ACKS(a) t[a].openAcks = (t[a].host == ASKED -> t[a].openAcks : 0);
@@ -190,6 +200,8 @@ bit dstRan, acked;
 
 #define STEP(guard, action) :: d_step { (guard) -> action; TIDY; C1; C3_WRITE; C3_READ; C5_MEMORY }
 #define HERE(guard, action)  STEP(!siteDead && (guard), action)
+/* A site that has only two replicas has only two voters up. */
+#define LEDGER(guard, action) HERE(!(PEER_FAULT && REPLICAS == 2 && dead != 0) && (guard), action)
 #define AT(r, guard, action) HERE(!IN(dead, r) && (guard), action)
 
 #define MARK_STALE(a) t[a].stale = t[a].delta;
@@ -217,7 +229,7 @@ inline closeSource(a, asMoved) {
 /* What this clears is never read again, so clearing it only saves states. */
 inline verdict(a, v) {
   t[a].record = v; t[a].moved = (v == MOVED); t[a].stayed = (v == STAYED);
-  t[a].has = 0; t[a].noAny = 0; t[a].noMistaken = 0; t[a].noListed = t[a].noListed & PEERS; t[a].sealed = 0;
+  t[a].has = 0; t[a].peerHas = 0; t[a].noAny = 0; t[a].noMistaken = 0; t[a].noListed = t[a].noListed & (PEERS | PAIRED); t[a].sealed = 0;
   if
   :: v == MOVED -> t[a].opened = 0; t[a].barred = 0; t[a].open = 0; t[a].openAcks = 0
   :: v == STAYED && !INSIDE -> pos[0] = EMPTY; pos[1] = EMPTY; pos[2] = EMPTY; listed = VOTERS; dstLease = HELD
@@ -250,6 +262,9 @@ inline logOpen(a, r) {
   /* S4 */ STEP(!INSIDE && pending == a && (t[a].abandon || t[a].stayed), closeSource(a, 0)) \
            STEP(!INSIDE && pending == a && t[a].moved, closeSource(a, 1)) \
            STEP(INSIDE && pending == a && t[a].abandon, verdict(a, STAYED)) \
+  /* P2 */ STEP(PAIRED && pending == a && src == RELEASED && IN((BREAK == 37 -> t[a].noAny : t[a].noListed), 0) && (!t[a].ceded || BREAK == 36), \
+                closeSource(a, 0)) \
+  /* P3 */ STEP(PAIRED && pending == a && t[a].peerHas && !t[a].ceded && !PEER_FAULT, t[a].ceded = 1) \
   /* X5: the site is declared lost */ \
            STEP(pending == a && (siteDead || (SITE_LOSS && HASTY)) && !(onward && BREAK != 28), closeSource(a, 0)) \
            STEP(pending == a && siteDead && onward && BREAK != 28, closeSource(a, 1))
@@ -267,8 +282,10 @@ inline logOpen(a, r) {
            AT(0, t[a].host == LOGGED || ((t[a].host == ASKED || t[a].host == WAITING) && OWNS(a)), \
                 t[a].host = RUN; \
                 if :: dstLease != EXPIRED -> C2(EPOCH(a)); WITHIN(3, !t[a].stale); dstRan = 1 :: else fi) \
-  /* S2 */ HERE(IS_OPEN(a) && (t[a].has || (BREAK == 3 && t[a].ready)), verdict(a, MOVED)) \
-           HERE(IS_OPEN(a) && QUORUM(VOTERS, (t[a].noListed | t[a].noMistaken), t[a].noAny), verdict(a, STAYED)) \
+  /* P3 */ LEDGER(IS_OPEN(a) && t[a].peerHas && (t[a].ceded || pos[1] == DST_WRITE || BREAK == 35), verdict(a, MOVED)) \
+           LEDGER(PAIRED && IS_OPEN(a) && t[a].peerHas && IN(kept, a), verdict(a, STAYED)) \
+  /* S2 */ LEDGER(IS_OPEN(a) && (t[a].has || (BREAK == 3 && t[a].ready)), verdict(a, MOVED)) \
+           LEDGER(IS_OPEN(a) && QUORUM(VOTERS, (t[a].noListed | t[a].noMistaken), t[a].noAny), verdict(a, STAYED)) \
   /* S3 */ HERE(t[a].prepare && !t[a].stayed && (t[a].record == UNKNOWN || t[a].record == FORGOTTEN), \
                 highest = (BREAK == 5 || highest > EPOCH(a) -> highest : EPOCH(a)); t[a].stayed = 1) \
            HERE(!INSIDE && t[a].record == MOVED && (CLOSED(a) || (BREAK == 6 && onward)), t[a].record = FORGOTTEN) \
@@ -284,7 +301,8 @@ inline logOpen(a, r) {
   /* M7, S1 */ \
            AT(r, IN(VOTERS, r) && IS_OPEN(a) && !IN(t[a].noAny, r) && (!RESUMED(a, r) || BREAK == 34) && \
                  (!IN(t[a].opened, r) || (BREAK == 18 && IN(t[a].barred, r))), sayNo(a, r)) \
-  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && (IN(t[a].opened, r) || RESUMED(a, r)), t[a].has = 1)
+  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && (r == 0 || !PAIRED) && (IN(t[a].opened, r) || RESUMED(a, r)), t[a].has = 1) \
+           AT(r, IS_OPEN(a) && !t[a].peerHas && r != 0 && PAIRED && IN(t[a].opened, r), t[a].peerHas = 1)
 
 #define PEER(a, r) \
   /* M4 */ AT(r, IN(PEERS, r) && t[a].delta && IS_OPEN(a) && t[a].host == IDLE && !IN((t[a].sealed | t[a].barred), r) && BREAK != 23, \
@@ -317,12 +335,12 @@ inline logOpen(a, r) {
                 bestNode = (readAny == 0 || pos[r] > best -> r : bestNode); best = (pos[r] > best -> pos[r] : best); \
                 readAny = readAny | B(r); readListed = readListed | (listed & B(r)); \
                 fenced = fenced | (BREAK == 14 -> 0 : B(r))) \
-  /* X5 */ HERE(IN(dead, r) && !IN(lost, r), lost = lost | B(r)) \
+  /* X5 */ HERE(IN(dead, r) && !IN(lost, r) && !PEER_FAULT, lost = lost | B(r)) \
            AT(r, IN(lost, r), endNode(r); dead = dead | B(r))
 
 /* What a node has sent in an attempt may be lost for good. */
 #define UNSEND(a) \
-  t[a].noListed = t[a].noListed & ~B(r); t[a].noAny = t[a].noAny & ~B(r); t[a].has = 0; \
+  t[a].noListed = t[a].noListed & ~B(r); t[a].noAny = t[a].noAny & ~B(r); t[a].has = 0; t[a].peerHas = 0; \
   t[a].openAcks = t[a].openAcks & ~B(r); t[a].abandon = (INSIDE && r == 1 -> 0 : t[a].abandon);
 
 /* Whoever joins after an attempt was opened is only its witness (X2). */
@@ -390,6 +408,7 @@ active proctype world() {
        STEP(HOST_FAULTS && srcLease == HELD, srcLease = REVOKED)
        HERE(HOST_FAULTS && dstLease == HELD && (SUM(IS_OPEN) || SUM(OWNS)) && !onward, dstLease = REVOKED)
        STEP(BREAK == 7 && dstLease == EXPIRED, dstLease = HELD)
+       STEP(PEER_FAULT && dead == 0 && SUM(IS_OPEN), dead = B(1))
        STEP(SITE_LOSS && !siteDead, siteDead = 1; dstLease = EXPIRED; booted = 0)
        /* The source's host crashes, or only its daemon. Its report may be lost with it. */
        STEP(!INSIDE && HOST_FAULTS && src != DEAD, src = DEAD; srcAttempt = NONE)

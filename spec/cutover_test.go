@@ -16,21 +16,30 @@ import (
 
 const cutover = "cutover.pml"
 
+const withoutAPeer = "PEER_FAULT=1 HOST_FAULTS=0 FAULTS=0"
+
 func TestClaimsHold(t *testing.T) {
 	for name, flags := range map[string]string{
-		"three replicas":                  "",
-		"two replicas":                    "REPLICAS=2",
-		"inside a site":                   "INSIDE=1 FAULTS=2",
-		"inside a site onto two replicas": "INSIDE=1 REPLICAS=2 FAULTS=2",
-		"a retry":                         "N=2 FAULTS=0",
-		"a retry that spares the hosts":   "N=2 HOST_FAULTS=0 FAULTS=2",
-		"memory survives":                 "HOST_FAULTS=0",
-		"memory survives inside a site":   "HOST_FAULTS=0 INSIDE=1",
-		"two lost disks":                  "BEYOND=1 LOSSES=2 FAULTS=2",
-		"a running node is declared lost": "HASTY=1 FAULTS=2",
-		"a lost site":                     "SITE_LOSS=1 FAULTS=1",
-		"no endless run":                  "CYCLES FAULTS=1",
-		"no endless run inside a site":    "CYCLES FAULTS=1 INSIDE=1",
+		"three replicas":                      "",
+		"two replicas":                        "REPLICAS=2",
+		"a pair":                              "PAIRED=1 FAULTS=2",
+		"a retry onto a pair":                 "PAIRED=1 N=2 FAULTS=0",
+		"a pair keeps the memory":             "PAIRED=1 HOST_FAULTS=0",
+		"a pair loses two disks":              "PAIRED=1 BEYOND=1 LOSSES=2 FAULTS=2",
+		"a pair's site is lost":               "PAIRED=1 SITE_LOSS=1 FAULTS=1",
+		"a freeze ends without one peer":      withoutAPeer,
+		"a freeze ends without the only peer": "PAIRED=1 " + withoutAPeer,
+		"inside a site":                       "INSIDE=1 FAULTS=2",
+		"inside a site onto two replicas":     "INSIDE=1 REPLICAS=2 FAULTS=2",
+		"a retry":                             "N=2 FAULTS=0",
+		"a retry that spares the hosts":       "N=2 HOST_FAULTS=0 FAULTS=2",
+		"memory survives":                     "HOST_FAULTS=0",
+		"memory survives inside a site":       "HOST_FAULTS=0 INSIDE=1",
+		"two lost disks":                      "BEYOND=1 LOSSES=2 FAULTS=2",
+		"a running node is declared lost":     "HASTY=1 FAULTS=2",
+		"a lost site":                         "SITE_LOSS=1 FAULTS=1",
+		"no endless run":                      "CYCLES FAULTS=1",
+		"no endless run inside a site":        "CYCLES FAULTS=1 INSIDE=1",
 	} {
 		t.Run(name, func(t *testing.T) { holds(t, cutover, flags) })
 	}
@@ -93,13 +102,20 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a restarted daemon forgets the writes that only its peers have synced", "FAULTS=1", "3"},
 		{"one peer's OPEN is enough without the host's", "FAULTS=2", stale},
 		{"a host that has resumed says NO until its own OPEN is synced", "FAULTS=2 LOSSES=2 BEYOND=1", "1"},
+		{"a pair's peer alone gives MOVED", "PAIRED=1 FAULTS=1", stale},
+		{"a source that has ceded withdraws", "PAIRED=1 FAULTS=1", stale},
+		{"an unlisted host's NO lets the source withdraw", "PAIRED=1 FAULTS=1", stale},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
 		t.Run(fmt.Sprint(i+1, " ", c.name), c.in(cutover))
 	}
 }
 
-// With one peer, the host's NO is the only other word that could end a freeze (X4).
+func TestTwoReplicasThatAreNoPairLeaveTheFreezeToTheirPeer(t *testing.T) {
+	counterexample{flags: "REPLICAS=2 " + withoutAPeer, claims: "5"}.in(cutover)(t)
+}
+
+// The host's NO alone is not enough to mend that.
 func TestTwoReplicasCannotDoWithoutThePeersNo(t *testing.T) {
 	counterexample{flags: "REPLICAS=2 FAULTS=0 BREAK=10", claims: stale}.in(cutover)(t)
 }

@@ -9,6 +9,8 @@
 **Fix.** It has its own mark. A drain's move is refused at once, so that the next site is tried, a user's after a minute, and an operator's after ten.
 A move whose attempts never come to a pause, for whatever reason, is refused after 600 of them.
 
-**Cost.** A drain learns of the dead node only once it has copied the desktop there.
+Such a site [now takes moves](../pairs.md), but a drain still passes it over until it has tried the others.
+
+**Cost.** None.
 
 **Test.** `TestASitesDrainPassesOverASiteWithADeadNode` in lab/e2e, and policy/shortfall_test.go.

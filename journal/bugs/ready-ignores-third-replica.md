@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAMoveIntoASiteWithADeadNodeWaitsForItAndSaysSo` in lab/e2e.
+**Test.** `TestASiteWithADeadNodeTakesMoves` in lab/e2e. Such a move [now arrives](../pairs.md), and the dry run says so.

@@ -11,15 +11,9 @@ The same held with three replicas when one had not sealed within 110 ms, since R
 Three cases still go onto two. A stopped desktop has no freeze. A third replica that is up but ailing is the first of two faults, and one slow disk must not keep moves out of a site.
 A move inside a site off a drained or ailing node has only its two hosts as replicas, and holding it back would turn a drain into reboots.
 
-**Winning those moves back** was considered, and not kept.
+That took every move of a running desktop from a site of three with a node down. [The rules for a pair](../pairs.md) won back those from other sites.
 
-| Rule | Against |
-|---|---|
-| With two replicas, the host's own NO releases the source | The model gives two owners: the peer has logged OPEN, and a poll that hears it says MOVED |
-| The same, and only the host's OPEN gives MOVED | A host that ran and then lost its disk cannot be told from one that said NO, so either writes are lost or the desktop runs twice |
-| The source's ledger settles that case | Not modelled. It is a second protocol, and cannot meet the goal: a peer that dies just after its OPEN leaves the desktop at a site with no quorum, where it stands still just as long |
-
-**Cost.** A site of three takes no moves of running desktops while a node is down, which the last release promised. Its users go on working at their old site, over the WAN.
+**Cost.** With a node of three down, a running desktop moves inside its site only for a drain, and to it from a site in protocol version 2 not at all.
 A peer that is slow but not yet known to ail costs attempts until it is, which a failed attempt hastens.
 
-**Test.** `TestAMoveWaitsForAThirdReplicaAndSaysWhy`, `TestAPeerThatSealsLateCostsTheAttemptAndNotTheFreeze`, `TestAStoppedDesktopMovesOntoTwoReplicas` and `TestInsideASiteWithANodeDownOnlyADrainMovesADesktop` in the simulation.
+**Test.** `TestNoFaultAtTheOnlyPeerStretchesAFreeze`, `TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy`, `TestAPeerThatSealsLateCostsTheAttemptAndNotTheFreeze`, `TestAStoppedDesktopMovesOntoTwoReplicas` and `TestInsideASiteWithANodeDownOnlyADrainMovesADesktop` in the simulation.

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,6 +56,7 @@ type Destination struct {
 	id       ID
 	source   cluster.Node
 	replicas []cluster.Member
+	paired   bool
 	phase    destinationPhase
 	reason   string           // for declining
 	root     page.Hash        // of the disk at the pause
@@ -69,9 +71,9 @@ type Destination struct {
 }
 
 // NewDestination takes up an attempt that this daemon accepted.
-func NewDestination(port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member) *Destination {
-	d := &Destination{port: port, id: id, source: source, replicas: replicas}
-	port.Send(source, Prepared{id, replicas})
+func NewDestination(port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member, paired bool) *Destination {
+	d := &Destination{port: port, id: id, source: source, replicas: replicas, paired: paired}
+	port.Send(source, Prepared{id, replicas, paired})
 	return d
 }
 
@@ -103,7 +105,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		if d.phase == declined {
 			d.port.Send(d.source, Decline{ID: d.id, Reason: d.reason})
 		} else {
-			d.port.Send(d.source, Prepared{d.id, d.replicas})
+			d.port.Send(d.source, Prepared{d.id, d.replicas, d.paired})
 		}
 	case Sealed:
 		if d.phase == sealing && slices.Contains(d.unsealed, from) && (len(d.unsealed) == len(d.replicas)-1 || !d.port.Ailing(from)) {
@@ -111,6 +113,9 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		}
 		d.unsealed = slices.DeleteFunc(d.unsealed, func(m cluster.Member) bool { return m == from })
 	case Release: // M6
+		if d.phase == declined && d.paired {
+			d.port.Send(d.source, No{d.id})
+		}
 		if d.phase == ready {
 			// This holds however long RELEASE took, or its sender stood still.
 			if d.phase, d.frozeAt = asking, d.repeat.first.Add(-msg.Lead); msg.Lead == 0 {
@@ -152,6 +157,13 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 		d.phase = ready
 		d.repeat.start(now)
 	}
+	giveUp := Never
+	if d.phase == asking && d.paired { // P1
+		if giveUp = d.repeat.first.Add(d.openWithin()); now >= giveUp {
+			d.Decline(fmt.Sprintf("%s did not log the cutover in time", d.replicas[1].Node))
+			d.port.Send(d.source, No{d.id})
+		}
+	}
 	if d.phase < sealing || d.phase > logging {
 		return Never
 	}
@@ -161,14 +173,26 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 		}
 		switch d.phase {
 		case ready:
-			d.port.Send(d.source, Ready{d.id, d.ownSync + d.peerSync + d.port.WarmUp()})
+			d.port.Send(d.source, Ready{d.id, d.afterRelease()})
 		case asking, logging:
 			for _, peer := range d.unopened {
 				d.port.Send(peer.Node, Open{d.id})
 			}
 		}
 	}
-	return d.repeat.next
+	return min(d.repeat.next, giveUp)
+}
+
+// openWithin is how long a pair's host waits for its peer's OPEN.
+func (d *Destination) openWithin() time.Duration { return OpenDeadline + d.peerSync }
+
+// afterRelease returns how long the freeze may last once RELEASE has come, whichever way it ends.
+func (d *Destination) afterRelease() time.Duration {
+	arriving := d.ownSync + d.peerSync + d.port.WarmUp()
+	if d.paired {
+		return max(arriving, d.openWithin()+withdrawTime)
+	}
+	return arriving
 }
 
 // sealed reports whether this host and a peer have synced the disk, and any other peer has too or is ailing.

@@ -30,6 +30,9 @@ const (
 	// releaseTime allows for a relayed RELEASE's journey, and for resuming.
 	releaseTime = 90 * time.Millisecond
 
+	// withdrawTime allows for the commit in which a source withdraws from a pair (P2).
+	withdrawTime = 50 * time.Millisecond
+
 	// SettleAfter is how long an attempt is open before the ledgers step in (S1, S3).
 	SettleAfter = 2 * time.Second
 
@@ -70,12 +73,14 @@ type (
 		DesktopID string
 		Stopped   bool
 		History   ledger.History
+		Pairs     bool `cbor:",omitempty"` // the source's ledger knows P2 and P3
 	}
 
 	// Prepared lists the destination's host and then its peers.
 	Prepared struct {
 		ID
 		Replicas []cluster.Member
+		Paired   bool `cbor:",omitempty"`
 	}
 
 	// Decline says that READY will not come.
@@ -115,7 +120,7 @@ type (
 	// Opened says that it has.
 	Opened struct{ ID }
 
-	// No is a peer's promise never to log OPEN (M7).
+	// No is a peer's promise never to log OPEN (M7), or that of a pair's host (P1).
 	No struct{ ID }
 )
 
@@ -131,6 +136,18 @@ type (
 
 		// Unlisted means that the replica may have lost its OPEN, which the poller's ledger may not show yet.
 		Unlisted bool
+
+		// Written means that a pair's peer holds a record of the new host's term, so that the host has run.
+		Written bool `cbor:",omitempty"`
+	}
+
+	// Doubt asks the source's site to Cede, since only a pair's peer reports OPEN (P3).
+	Doubt struct{ ID }
+
+	// Cede answers it: the source has closed the attempt as STAYED, or never will by itself.
+	Cede struct {
+		ID
+		Stayed bool
 	}
 
 	// Inquiry asks the destination's site for its Verdict, and to hurry (S3).

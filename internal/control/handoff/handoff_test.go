@@ -63,6 +63,7 @@ func (p *port) Prepared([]cluster.Member)    { p.note("prepared") }
 func (p *port) Pause()                       { p.note("pause") }
 func (p *port) Released()                    { p.note("released") }
 func (p *port) Stay(string, cluster.Epoch)   { p.note("stay") }
+func (p *port) Withdraw(string)              { p.note("withdraw") }
 func (p *port) LogOpen()                     { p.note("log") }
 func (p *port) Run(at clock.Time)            { p.frozeAt = at; p.note("run") }
 func (p *port) WarmUp() time.Duration        { return p.warmUp }
@@ -83,7 +84,7 @@ func pausedSource(t *testing.T) (*Source, *port) {
 	s := NewSource(0, p, host.Node, Prepare{ID: id})
 	s.Tick(0)
 	require.False(t, s.Pause(0, 0))
-	s.Receive(ms(80), host, Prepared{id, replicas})
+	s.Receive(ms(80), host, Prepared{ID: id, Replicas: replicas})
 	require.True(t, s.Pause(ms(100), 80*time.Millisecond))
 	require.False(t, s.Pause(ms(100), 0))
 	p.did(t, "Prepare to b/1", "prepared", "pause")
@@ -144,7 +145,7 @@ func TestSourceResumesOnlyOnNoFromBothListedPeers(t *testing.T) {
 // sealedDestination has heard from both its peers, and has not yet said READY.
 func sealedDestination(t *testing.T) (*Destination, *port) {
 	p := &port{lease: ms(2000)}
-	d := NewDestination(p, id, source.Node, replicas)
+	d := NewDestination(p, id, source.Node, replicas, false)
 	require.True(t, d.Verified(0, root))
 	d.Tick(0)
 	d.Receive(0, peer1, Sealed{id})
@@ -178,7 +179,7 @@ func TestReadyWaitsForTheHostsDiskAndASecondOfLease(t *testing.T) {
 
 func TestReadyCountsTheHostsSyncAndTheSlowestPeers(t *testing.T) {
 	p := &port{lease: ms(3000), lagging: true}
-	d := NewDestination(p, id, source.Node, replicas)
+	d := NewDestination(p, id, source.Node, replicas, false)
 	require.True(t, d.Verified(ms(1000), root))
 	d.Receive(ms(1001), restarted(peer1), Sealed{id})
 	d.Receive(ms(1020), peer1, Sealed{id})
@@ -242,7 +243,7 @@ func TestDestinationRunsOnceOnBothPeersOpen(t *testing.T) {
 func TestReadyWaitsForASecondPeerUnlessItIsAiling(t *testing.T) {
 	for ailing, ready := range map[cluster.Member]bool{{}: false, peer1: false, peer2: true} {
 		p := &port{ailing: ailing, lease: Never}
-		d := NewDestination(p, id, source.Node, replicas)
+		d := NewDestination(p, id, source.Node, replicas, false)
 		d.Verified(0, root)
 		d.Receive(0, peer1, Sealed{id})
 		d.Tick(0)

@@ -84,7 +84,7 @@ func (p *Peer) Receive(now clock.Time, from cluster.Member, msg Message) {
 			p.vote = no
 		}
 		if p.vote != opening {
-			p.port.Send(from.Node, Vote{p.id, p.vote == open, p.unlisted})
+			p.port.Send(from.Node, Vote{ID: p.id, Open: p.vote == open, Unlisted: p.unlisted})
 		}
 	}
 }

@@ -22,6 +22,9 @@ type SourcePort interface {
 	// Released says that the desktop is no longer this host's to resume.
 	Released()
 
+	// Withdraw asks the ledger to close the attempt as STAYED, which it may refuse. The desktop stays paused until it has.
+	Withdraw(reason string)
+
 	// Stay resumes the desktop, if it was paused, and closes the attempt as STAYED.
 	Stay(reason string, highest cluster.Epoch)
 }
@@ -45,6 +48,7 @@ type Source struct {
 	phase    sourcePhase
 	replicas []cluster.Member // as M2 listed them
 	awaited  []cluster.Member // the peers that have not said NO
+	paired   bool
 	deadline clock.Time
 	pausedAt clock.Time
 	trip     time.Duration // the least round trip to the destination
@@ -91,7 +95,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 	case Prepared:
 		if s.phase == preparing && len(msg.Replicas) > 1 && msg.Replicas[0] == from && from.Node == s.to {
 			s.phase, s.replicas, s.awaited = prepared, msg.Replicas, slices.Clone(msg.Replicas[1:])
-			s.deadline = s.repeat.first.Add(SettleAfter - MaxFreeze)
+			s.paired, s.deadline = msg.Paired, s.repeat.first.Add(SettleAfter-MaxFreeze)
 			s.port.Prepared(msg.Replicas)
 		}
 	case Decline:
@@ -110,7 +114,9 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 			s.port.Released()
 		}
 	case No: // M8
-		if s.phase == released {
+		if s.phase == released && s.paired && from == s.replicas[0] { // P2
+			s.port.Withdraw(fmt.Sprintf("%s did not log the cutover in time", s.replicas[1].Node))
+		} else if s.phase == released {
 			if s.awaited = slices.DeleteFunc(s.awaited, func(m cluster.Member) bool { return m == from }); len(s.awaited) == 0 {
 				s.stay(fmt.Sprintf("%s did not take the desktop when it was released", s.to), 0)
 			}

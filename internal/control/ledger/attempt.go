@@ -94,13 +94,13 @@ func (c Accept) apply(t *txn) error {
 var ErrShortfall = errors.New("the move waits for a third replica")
 
 // Shortfall says why a running desktop may not be paused for a cutover onto the given nodes, if it may not (X4).
-// With one peer, that peer alone could end the freeze.
-func (s *State) Shortfall(d *Desktop, inStep []cluster.Node) error {
+// With one peer, that peer alone could end the freeze, unless the source pairs.
+func (s *State) Shortfall(d *Desktop, inStep []cluster.Node, sourcePairs bool) error {
 	relieving := d.Presence == Resident && (s.hosts(d.Host.Node) != nil || s.Ailing(d.Host.Node)) // its one peer is then the old host
 	if len(inStep) >= Replication || relieving {
 		return nil
 	}
-	cause := "too few of its nodes are up"
+	cause, pairs := "too few of its nodes are up", sourcePairs && s.Pairs(d, len(inStep))
 	for _, n := range slices.Concat(slices.Sorted(maps.Keys(s.Nodes)), d.Copies()) {
 		switch holder, health := slices.Contains(d.Copies(), n), s.Nodes[n].Health; {
 		case slices.Contains(inStep, n) || health == Lost:
@@ -109,17 +109,20 @@ func (s *State) Shortfall(d *Desktop, inStep []cluster.Node) error {
 		case holder && s.Ailing(n) && len(inStep) == Replication-1: // X7
 			return nil
 		case holder:
-			cause = fmt.Sprint(n, " is catching up")
+			cause, pairs = fmt.Sprint(n, " is catching up"), false
 		}
+	}
+	if pairs {
+		return nil
 	}
 	return fmt.Errorf("%w at site %s, since with two a single fault could freeze the desktop for long: %s", ErrShortfall, s.Site, cause)
 }
 
 // ShortfallAhead is Shortfall for a move to this site, or inside it to the given node, once the nodes that are up have caught up.
-func (s *State) ShortfallAhead(d *Desktop, to cluster.Node) error {
+func (s *State) ShortfallAhead(d *Desktop, to cluster.Node, sourcePairs bool) error {
 	return s.Shortfall(d, slices.DeleteFunc(s.upNodes(s.byCopies), func(n cluster.Node) bool {
 		return !slices.Contains(d.Copies(), n) && (s.Removing(n) || d.Presence == Resident && n != to)
-	}))
+	}), sourcePairs)
 }
 
 // admit lists the replicas of an inbound attempt: three, or two where Shortfall allows that.

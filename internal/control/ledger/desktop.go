@@ -166,6 +166,8 @@ type Attempt struct {
 	From  cluster.Member
 	To    cluster.Node
 
+	Ceded bool `cbor:",omitempty"` // the source will not withdraw (P3)
+
 	// The fields below are set only in the destination's ledger.
 
 	Replicas []cluster.Member // the destination's host, then its peers
@@ -173,6 +175,7 @@ type Attempt struct {
 	Floor    store.Position
 	Stopped  bool
 	History  History
+	Paired   bool `cbor:",omitempty"` // it has two replicas, and goes by P1 to P3
 }
 
 // Owed is a verdict to be kept for the source's site.

@@ -29,14 +29,14 @@ func (s *State) Rehearse(c Keep, now time.Time) (cluster.Node, error) {
 // Obstacle says why a desktop could not move here from another site now. Its room is checked only if the record has its size.
 func (s *State) Obstacle(d *Desktop, now time.Time) error {
 	if err := cmp.Or(s.Pause.Err(s.Site), s.Receives(WholeSite)); err != nil || d.Presence != Away || d.Attempt != nil || d.Spec.MemoryBytes == 0 {
-		return cmp.Or(err, s.ShortfallAhead(d, ""))
+		return cmp.Or(err, s.ShortfallAhead(d, "", true))
 	}
 	chosen, err := s.Rehearse(Keep{Sighting: d.Sighting(), Spec: d.Spec, Worth: Coming}, now)
 	// The next keeper does not fetch from this one, so its own copy of the memory, which may be much older, is what counts.
 	if keeper := d.Host.Node; err == nil && chosen != keeper && s.Ailing(keeper) && !s.Nodes[keeper].Ailment.OfDisk() {
 		return fmt.Errorf("its keeper %s %s, and has yet to be replaced", keeper, Causes[s.Nodes[keeper].Ailment.Cause])
 	}
-	return cmp.Or(err, s.ShortfallAhead(d, ""))
+	return cmp.Or(err, s.ShortfallAhead(d, "", true))
 }
 
 // Uses reports whether an image or a desktop's disk at this site has the layer, so that some node here should.

@@ -325,6 +325,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		}
 	case handoff.Inquiry:
 		a.inquired(from.Node, msg)
+	case handoff.Doubt:
+		a.doubted(from.Node, msg)
+	case handoff.Cede:
+		a.ceded(from.Node, msg)
 	case handoff.Verdict:
 		a.judged(from.Node, msg)
 	case handoff.Closed:

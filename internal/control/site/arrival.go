@@ -91,13 +91,14 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 	case !rec.KeptBy(d.cfg.Self) || w == nil:
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
 	case w.Copying() && d.now().Sub(d.asked.since) < catchUpWithin:
-	case !p.Stopped && d.mayPause(d.inStep()) != nil:
-		decline(d.mayPause(d.inStep()))
+	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
+		decline(d.mayPause(d.inStep(), p.Pairs))
 	default:
 		attempt := ledger.Attempt{
 			Epoch: p.Epoch, From: from, To: d.cfg.Self.Node, Replicas: d.inStep(),
 			Floor: store.Position{Term: w.Term()}, Stopped: p.Stopped, History: p.History,
 		}
+		attempt.Paired = p.Pairs && !p.Stopped && d.ledger.Pairs(rec, len(attempt.Replicas))
 		d.proposing = true
 		d.Propose(ledger.Accept{Name: d.name, ID: p.DesktopID, Attempt: attempt}, func(err error) {
 			if d.proposing = false; err != nil && d.arrival == nil {
@@ -123,8 +124,8 @@ func (a *Agent) Hindrance(name string) error {
 }
 
 // mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not.
-func (d *desktop) mayPause(replicas []cluster.Member) error {
-	return cmp.Or(d.Steady(), d.ledger.Shortfall(d.record, ledger.NodesOf(replicas)))
+func (d *desktop) mayPause(replicas []cluster.Member, sourcePairs bool) error {
+	return cmp.Or(d.Steady(), d.ledger.Shortfall(d.record, ledger.NodesOf(replicas), sourcePairs))
 }
 
 // receive takes a message of the attempt. One that has outlasted the freeze, and has not been logged here, is polled at once (S1).
@@ -232,10 +233,10 @@ func (v *arrival) join(a *ledger.Attempt) party {
 	switch {
 	case !v.listed:
 		return handoff.NewUnlisted(v, id, host, opened)
-	case a.Index < d.joined:
+	case a.Index < d.joined || v.ran:
 		return handoff.NewWitness(v, id, source, host, opened)
 	case host == d.cfg.Self:
-		return handoff.NewDestination(v, id, source, a.Replicas)
+		return handoff.NewDestination(v, id, source, a.Replicas, a.Paired)
 	}
 	return handoff.NewPeer(v, id, source, host)
 }
@@ -283,7 +284,7 @@ func (v *arrival) report(frozeAt clock.Time) {
 
 // The methods below make an arrival a handoff.DestinationPort.
 
-func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, msg) }
+func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, v.testify(msg)) }
 func (v *arrival) LeaseEnd() clock.Time          { return v.d.lease }
 func (v *arrival) WarmUp() time.Duration         { return v.image.WarmUp }
 func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.ledger.Ailing(m.Node) }

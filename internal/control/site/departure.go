@@ -67,7 +67,7 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 			return nil, fmt.Errorf("%s does not hold the disk yet", to)
 		}
 		open.Replicas[0], open.Replicas[i] = open.Replicas[i], open.Replicas[0]
-		if err := d.mayPause(open.Replicas); err != nil && !d.record.Stopped {
+		if err := d.mayPause(open.Replicas, false); err != nil && !d.record.Stopped {
 			return nil, err
 		}
 	}
@@ -161,6 +161,7 @@ func (d *desktop) syncDeparture() {
 	}
 	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.cfg.Self {
 		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History}
+		prepare.Pairs = d.ledger.Guarded()
 		p.epoch, p.source = a.Epoch, handoff.NewSource(d.now(), sourcePort{p}, a.To, prepare)
 		if p.reason != "" {
 			p.source.Abandon(p.reason)

@@ -21,6 +21,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	20: handoff.Prepare{}, 21: handoff.Prepared{}, 22: handoff.Decline{}, 23: handoff.Seal{}, 24: handoff.Sealed{},
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
+	37: handoff.Doubt{}, 38: handoff.Cede{},
 
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 48: health.Ping{}, 49: health.Pong{},
 
@@ -53,7 +54,7 @@ func Lane(msg any) wan.Lane {
 		return wan.Control
 	case Sounding, replica.Message, Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
 		return wan.Bulk
-	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed:
+	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed, handoff.Doubt, handoff.Cede:
 		return wan.Relayed
 	}
 	return wan.Datagram

@@ -19,6 +19,11 @@ type settlement struct {
 	doubt   doubt
 }
 
+// heardFrom reports whether a node has said NO, in any incarnation.
+func (s *settlement) heardFrom(node cluster.Node) bool {
+	return slices.Contains(ledger.NodesOf(s.noes), node)
+}
+
 // settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
 func (e *task) settle(leading bool) {
 	a, s := e.record.Attempt, &e.settlement
@@ -89,9 +94,12 @@ func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
 	if v.Unlisted {
 		from.Incarnation = 0
 	}
-	if v.Open {
+	switch {
+	case v.Open && attempt.Paired && from.Node != attempt.To && !v.Written: // P3
+		e.askSource()
+	case v.Open:
 		e.propose(ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: true})
-	} else if !slices.Contains(s.noes, from) {
+	case !slices.Contains(s.noes, from):
 		s.noes = append(s.noes, from)
 		e.tally()
 	}

@@ -165,22 +165,21 @@ func TestEveryLongStopIsShownWithItsCause(t *testing.T) {
 	}
 }
 
-func TestAMoveIntoASiteWithADeadNodeWaitsForItAndSaysSo(t *testing.T) {
+func TestASiteWithADeadNodeTakesMoves(t *testing.T) {
 	w := impatient(t, 3)
 	d := w.boot("alice", light())
 	revive := w.hit(w.Kill, "south/2")
 	w.alarm(south, "south/2 is silent, and its desktops and replicas go to other nodes")
-	require.Regexp(t, "third replica.*south/2 is down", w.on(desk).run("move", d.name, "south", "--dry-run").stdout)
-	id := request(d, south)
-	d.waits("third replica at site south.*south/2 is down")
+	require.NotContains(t, w.must("move", d.name, "south", "--dry-run"), "would wait")
+	require.Len(t, move(d, south).GetDestinationReplicas(), 2)
 	d.writes()
-	require.Len(t, d.runs(), 1, "it was never paused")
-	require.Contains(t, d.standby(south).GetObstacle(), "south/2 is down", "which 'desktop ready' shows")
+	w.alarm(south, "fewer than three current replicas: alice")
+	move(d, north)
+	move(d, south)
 	revive()
-	require.Len(t, d.ends(id, arrived).GetDestinationReplicas(), 3)
 	w.whole()
 	require.Len(t, d.show().GetReplicas(), 3)
-	require.Equal(t, 1, d.judge().CutoversCompared)
+	require.Equal(t, 3, d.judge().CutoversCompared)
 }
 
 func TestADesktopOnTwoReplicasWritesAndLeavesAndGetsAThird(t *testing.T) {

@@ -102,13 +102,10 @@ func TestMovesGoOnWithinTwoSecondsOfTheirSchedulersDeath(t *testing.T) {
 			ids := []string{request(desktops[0], keeper), request(desktops[1], keeper)}
 			w.eventually(func(c *assert.CollectT) { assert.Greater(c, w.carried(south)-before, int64(3*mib)) })
 			began, sent := time.Now(), w.carried(south)
-			revive := w.hit(w.Kill, leader(w, site))
+			w.hit(w.Kill, leader(w, site))
 			for ; sent-before < size*mib; began, sent = time.Now(), w.carried(south) {
 				w.eventually(func(c *assert.CollectT) { assert.Greater(c, w.carried(south), sent+mib/8) })
 				require.Less(w.t, time.Since(began), 2*time.Second)
-			}
-			if site == south { // a cutover needs its third replica
-				revive()
 			}
 			for i, d := range desktops {
 				d.ends(ids[i], arrived)

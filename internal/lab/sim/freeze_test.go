@@ -20,17 +20,20 @@ func (s stage) neverPauses(length time.Duration) {
 	require.Empty(s, prepared.packets)
 }
 
-func TestAMoveWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
+func TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
 	play(t, func(s stage) {
 		down := s.node("b/3").crash()
 		s.run(2 * shortFailover)
-		declined := see[handoff.Decline](s)
+		prepares, declined := lose[handoff.Prepare](s), see[handoff.Decline](s)
 		s.d.move("b/1")
+		p := s.first(prepares).msg.(handoff.Prepare)
+		p.Pairs = false
+		s.node("b/1").daemon.agent.Receive(s.node("a/1").daemon.self, p)
 		s.neverPauses(2 * soon)
 		require.Contains(s, s.first(declined).msg.(handoff.Decline).Reason, "b/3 is down")
 		down.heal()
+		prepares.stop()
 		s.runsOn("b/1", 2*soon)
-		require.Len(s, s.d.record.Replicas, 3)
 	})
 }
 

@@ -32,6 +32,8 @@ type (
 		Worth    float64
 		Size     int64 // about how much disk a new copy takes
 		Load     bool  // as in step
+		Pairs    bool  `cbor:",omitempty"` // as in handoff.Prepare
+		Choosy   bool  `cbor:",omitempty"` // a drain has yet to try other sites, so one with a node down is passed over
 	}
 
 	// Peek asks what a hello would find, and changes nothing. It is answered with peekReply, redirect or refusal. No step may follow.

@@ -20,7 +20,8 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		}
 		beginning := in.hello.Worth >= ledger.Coming && !in.stepped.Load()
 		up := slices.DeleteFunc(d.Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
-		if short := state.Shortfall(d, up); short != nil && (in.local || d.Highest > since || beginning && in.hello.Load) {
+		choosy := beginning && in.hello.Choosy
+		if short := state.Shortfall(d, up, in.hello.Pairs && !choosy); short != nil && (in.local || choosy || d.Highest > since || beginning && in.hello.Load) {
 			err = protocol.Refusal{Reason: short.Error(), Held: true, Short: true}
 		} else if beginning {
 			err = in.Site.Agent.Steady()

@@ -29,7 +29,7 @@ func (in *intake) show(ctx context.Context) (any, error) {
 		keeper, err = state.Rehearse(h.Keep(), time.Now())
 		if paused := state.Pause.Err(state.Site); paused != nil {
 			answer.Wait = paused.Error()
-		} else if short := state.ShortfallAhead(state.Desktop(in.name), h.On); short != nil && !h.Stopped {
+		} else if short := state.ShortfallAhead(state.Desktop(in.name), h.On, h.Pairs); short != nil && !h.Stopped {
 			answer.Wait = short.Error()
 		}
 		answer.Lacks = slices.DeleteFunc(slices.Clone(h.Spec.Layers), func(layer page.Hash) bool { return state.Uses(layer) })

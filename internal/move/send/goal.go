@@ -18,13 +18,14 @@ type target struct {
 
 // A goal is why a sender copies. The zero goal is none.
 type goal struct {
-	move  string // its ID; empty when copying ahead
-	since time.Time
-	worth float64 // of the copy, to its keeper
-	first bool    // of the desktop's goals, so the shadow follows this one
-	held  string  // why nothing may be sent for now
-	asker policy.Asker
-	roams bool // it is a drain's move, and other sites would do
+	move   string // its ID; empty when copying ahead
+	since  time.Time
+	worth  float64 // of the copy, to its keeper
+	first  bool    // of the desktop's goals, so the shadow follows this one
+	held   string  // why nothing may be sent for now
+	asker  policy.Asker
+	roams  bool // it is a drain's move, and other sites would do
+	choosy bool // and it has not been round them all
 
 	prospect policy.Prospect // when copying ahead
 }
@@ -42,8 +43,11 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		held = cmp.Or(held, err.Error())
 	}
 	if m := record.Pending(); m != nil {
-		roams := m.Drain > 0 && m.To != state.Site && len(state.Drains[ledger.WholeSite].To) > 1
-		return map[target]goal{{m.To, m.ToNode}: {move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m), roams: roams}}
+		sites := len(state.Drains[ledger.WholeSite].To)
+		roams := m.Drain > 0 && m.To != state.Site && sites > 1
+		return map[target]goal{{m.To, m.ToNode}: {
+			move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m), roams: roams, choosy: roams && m.Drain <= sites,
+		}}
 	}
 	if state.SlowPort(record.Host.Node) {
 		held = cmp.Or(held, "its host has a slow port")

@@ -145,7 +145,7 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 		return false, err
 	}
 	hello := s.source.Hello(s.route.Named(), t.goal.worth)
-	hello.Session, hello.Load = rand.Uint64(), load
+	hello.Session, hello.Load, hello.Choosy = rand.Uint64(), load, t.goal.choosy
 	lasting, cancel := context.WithCancel(s.mover.ctx)
 	t.detach = context.AfterFunc(ctx, cancel)
 	s.refresh.Opened()

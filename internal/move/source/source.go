@@ -115,7 +115,9 @@ func (s *Source) Hurry(on bool) {
 // Hello returns the start of a session's first frame.
 func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 	r := s.Record
-	return protocol.Hello{Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
+	var pairs bool
+	s.cfg.Site.Do(func() { pairs = s.cfg.Site.Agent.State().Guarded() })
+	return protocol.Hello{Pairs: pairs, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
 }
 
 // Scan returns the desktop's hashes, and notes which pages keep changing unless it is in a hurry.

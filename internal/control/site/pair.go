@@ -1,0 +1,55 @@
+package site
+
+import (
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// In a cutover onto a pair of replicas the host may say NO although its peer has logged OPEN. So that peer's OPEN
+// does not show that ownership has passed, and if the host's word is lost, the source's ledger decides (P1 to P3).
+
+func (s sourcePort) Withdraw(reason string) {
+	s.p.reason = reason
+	proposeOnce(s.p.d.Agent, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
+}
+
+// testify adds to a replica's vote what its disk shows of the new host.
+func (v *arrival) testify(msg any) any {
+	vote, ok := msg.(handoff.Vote)
+	if a := v.d.record.Attempt; ok && a.Inbound() && a.Paired && v.d.replica != nil {
+		vote.Written = v.d.replica.Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's
+		return vote
+	}
+	return msg
+}
+
+// askSource follows an OPEN that only the peer reports. A lost source may have resumed the desktop, and sent it on.
+func (e *task) askSource() {
+	a := e.record.Attempt
+	if from := a.From.Node.Site(); e.ledger.LostSites[from] {
+		if e.settlement.heardFrom(a.To) || e.ledger.LockedOut(a.To) {
+			e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
+		}
+	} else {
+		e.sendSite(from, e.turn, handoff.Doubt{ID: handoff.ID{Desktop: e.name, Epoch: a.Epoch}})
+	}
+}
+
+// doubted answers from what is committed, and a node whose ledger lags learns that by proposing.
+func (a *Agent) doubted(from cluster.Node, q handoff.Doubt) {
+	switch rec := a.ledger.Desktop(q.Desktop); {
+	case rec.Closed(q.Epoch):
+		a.Send(from, handoff.Cede{ID: q.ID, Stayed: rec.Epoch != q.Epoch})
+	case rec.Attempt != nil && rec.Attempt.Epoch == q.Epoch && rec.Attempt.Ceded:
+		a.Send(from, handoff.Cede{ID: q.ID})
+	default:
+		proposeOnce(a, ledger.Cede{Name: q.Desktop, Epoch: q.Epoch}, nil)
+	}
+}
+
+func (a *Agent) ceded(from cluster.Node, y handoff.Cede) {
+	if attempt := a.ledger.Desktop(y.Desktop).Attempt; attempt.Inbound() && attempt.Epoch == y.Epoch && attempt.From.Node.Site() == from.Site() {
+		proposeOnce(a, ledger.Close{Name: y.Desktop, Epoch: y.Epoch, Moved: !y.Stayed}, nil)
+	}
+}
