@@ -169,12 +169,27 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 
 func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
 	d, err := s.decide(ctx, lost, true, func() (ledger.Recover, error) {
-		return ledger.Recover{Sighting: sightingOf(lost), Recovery: ledger.Recovery{Discard: true}}, nil
+		return ledger.Recover{Sighting: sightingOf(lost), Recovery: ledger.Recovery{Discard: true}}, s.errIfAside(ctx, lost)
 	})
 	if err == nil && d.Presence != ledger.Deleted {
 		err = errDecided(d.Name)
 	}
 	return err
+}
+
+// errIfAside refuses to discard a desktop while that could erase a copy which has been set aside.
+func (s *server) errIfAside(ctx context.Context, lost *apiv1.LostDesktop) error {
+	known := s.sightingsAt(ctx, s.lostSites(), []string{lost.GetName()})
+	if len(known.unreachable) > 0 {
+		return unavailable("%s, which did not answer, may have a later copy of desktop %s", enumerate(known.unreachable), lost.GetName())
+	}
+	for _, d := range known.lostDesktops() {
+		if nodes := d.GetAsideNodes(); len(nodes) > 0 && d.GetId() == lost.GetId() {
+			return errorf(connect.CodeFailedPrecondition, "a copy of the disk of %s, which may be its latest, is set aside on %s: "+
+				"save it with 'driftdesk node export', and remove those folders or move them out of the data folder", d.GetName(), enumerate(nodes))
+		}
+	}
+	return nil
 }
 
 func errDecided(name string) error {

@@ -103,6 +103,7 @@ func (k sightings) lostDesktops() (desktops []*apiv1.LostDesktop) {
 			if other := seen.GetDesktop(); other.GetId() == d.GetId() {
 				merged.DeletedEpoch = max(merged.GetDeletedEpoch(), other.GetDeletedEpoch())
 				merged.StandbySites = append(merged.StandbySites, other.GetStandbySites()...)
+				merged.AsideNodes = append(merged.AsideNodes, other.GetAsideNodes()...)
 				merged.Checkpoints = append(merged.Checkpoints, other.GetCheckpoints()...)
 			}
 		}
@@ -213,6 +214,7 @@ func sightingsIn(state *ledger.State, q *apiv1.ListSightingsRequest) (all []*api
 		if d.Presence == ledger.Away && len(d.Replicas) > 0 {
 			seen.Desktop.StandbySites = []string{string(state.Site)}
 		}
+		seen.Desktop.AsideNodes = texts(state.KeepingAside(name, d.Spec.ID))
 		all = append(all, seen)
 	}
 	return all

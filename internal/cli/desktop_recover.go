@@ -155,6 +155,12 @@ func printRecoveryPlan(w io.Writer, lost []*apiv1.LostDesktop, discard bool) {
 	} else {
 		show.Line(w, "%d of %d can be recovered. Each loses its memory, and what it wrote since the time shown.", len(able), len(lost))
 	}
+	for _, d := range lost {
+		if nodes := d.GetAsideNodes(); len(nodes) > 0 {
+			show.Line(w, "%s has a disk set aside on %s, which may be later: see 'driftdesk node export'.%s", d.GetName(), strings.Join(nodes, ", "),
+				either(discard, " It cannot be discarded until those folders are gone.", ""))
+		}
+	}
 	show.Line(w, "Nothing has changed. Add --yes to go ahead.")
 }
 

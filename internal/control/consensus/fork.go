@@ -16,8 +16,13 @@ import (
 // A forced log forks from the one before, which other nodes may have taken further (X5). Raft would replace their entries,
 // since the forced term is higher. So the term says where the log forked, and every message and every file carries that:
 //
-//	| the first index that the fork lacks: 40 bits | elections since: 24 bits |
-const electionBits = 24
+//	| the first index that the fork lacks: 34 bits | the node that forced it: 6 bits | elections since: 24 bits |
+//
+// Two nodes may force different logs from one index, if the first has reached too few. Those must not pass for one.
+const (
+	forcerBits   = 6
+	electionBits = 24
+)
 
 // strandedAfter is for how long a member that cannot follow a forced log tries for a lease from its own.
 const strandedAfter = 3 * time.Second
@@ -28,17 +33,32 @@ var ErrStranded = errors.New("'site recover' has restarted the site's ledger wit
 // Outlived tells a member of a forced log that the log from which it forked still has a quorum.
 type Outlived struct{ Term uint64 }
 
-func forkOf(term uint64) uint64 { return term >> electionBits }
+// A fork names a forced log. A log that was never forced has zero.
+type fork uint64
 
-// forcedTerm returns the first term of a log that is forced from this one.
-func (l *logImage) forcedTerm() uint64 {
+func forkOf(term uint64) fork { return fork(term >> electionBits) }
+
+// lacks returns the first index of the earlier log that is not in the fork.
+func (f fork) lacks() uint64 { return uint64(f >> forcerBits) }
+
+// start returns the index and the term of the fork's first snapshot. A later fork has a higher index, or Raft would not send it.
+func (f fork) start() (index, term uint64) {
+	return f.lacks() - 1 + forcedLead + uint64(f%(1<<forcerBits)), uint64(f) << electionBits
+}
+
+// forkBy returns the fork that the site's node of the given rank makes of this log.
+func (l *logImage) forkBy(rank int) fork {
 	_, last := l.last()
-	return max(last+1, forkOf(l.hard.GetTerm())+1) << electionBits
+	return fork(max(last, forkOf(l.hard.GetTerm()).lacks())+1)<<forcerBits | fork(rank)%(1<<forcerBits)
 }
 
 // outgrows reports whether a log has committed entries that a later fork, which has the given term, lacks.
 func outgrows(hard *pb.HardState, term uint64) bool {
-	return forkOf(term) > forkOf(hard.GetTerm()) && hard.GetCommit() >= forkOf(term)
+	own, other := forkOf(hard.GetTerm()), forkOf(term)
+	if start, _ := own.start(); other > own && other.lacks() == own.lacks() {
+		return hard.GetCommit() > start
+	}
+	return other > own && hard.GetCommit() >= other.lacks()
 }
 
 // A rivalry is a spell in which a member hears of a forced log that it must not follow.

@@ -154,8 +154,8 @@ func (m *Member) Force(snapshot []byte) {
 			conf.Learners = append(conf.Learners, raftID(node))
 		}
 	}
-	_, last := log.last()
-	forced := newLog(last+forcedLead, log.forcedTerm(), conf, snapshot)
+	index, term := log.forkBy(slices.Index(m.cfg.Nodes, m.cfg.Self)).start()
+	forced := newLog(index, term, conf, snapshot)
 	for _, node := range survivors {
 		m.cfg.Send(node, Reset{forced.records()})
 	}

@@ -74,6 +74,24 @@ func (t *txn) suspect() {
 	r.Round, r.Vouched = max(t.Index, r.Round+1), false
 }
 
+// reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
+// It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
+func (t *txn) reviewUpgraded() {
+	t.suspect()
+	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) { d.Unproven, d.Held = max(d.Unproven, 2)-1, false })
+	t.Directory.Review.Vouched = true
+	t.startNameSync()
+}
+
+// InQuestion returns, in order, up to limit of the names after the given one whose desktops a review must hear of.
+func (s *State) InQuestion(after string, limit int) []string {
+	names := slices.AppendSeq(s.matching(func(d *Desktop) bool { return d.Unproven != 0 }), maps.Keys(s.Directory.Review.Missing))
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(limit, len(names))]
+}
+
 // lift follows the proof that entries were lost, which may have used any of the next epochs.
 func (t *txn) lift() {
 	if t.Directory.Review.Old {

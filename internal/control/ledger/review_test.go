@@ -160,3 +160,31 @@ func TestAForgottenDesktopIsLostUnlessSomeSiteHasSeenItSince(t *testing.T) {
 	require.False(t, f.Exists(f.Desktop(gone.Name)))
 	require.Equal(t, []cluster.Site{"b", "c", "d"}, f.Desktop(gone.Name).Tell)
 }
+
+// The backup is from before the upgrade, and the desktop has booted from it in the epoch that its move took.
+func TestALedgerIsReviewedAsItIsUpgraded(t *testing.T) {
+	for site, presence := range map[cluster.Site]Presence{"a": Resident, "d": Away} {
+		f, name := newReviewFixture(t)
+		f.Version = GuardedSince - 1
+		f.do(Reboot{Name: name, Epoch: 1})
+		for node, n := range f.Nodes {
+			n.Version = GuardedSince
+			f.Nodes[node] = n
+		}
+		(&txn{State: f.State}).agree()
+		require.NoError(t, f.ErrIfHeld(f.Desktop(name)), "an upgrade waits for no other site")
+		require.True(t, f.Grants(f.nameOf(f.Site)))
+
+		f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: site, Epoch: 2})
+		require.Equal(t, presence, f.Desktop(name).Presence)
+		require.Equal(t, presence == Away, f.Directory.Review.Old)
+	}
+}
+
+func TestARecoveryInVersion2EndsTheOrdersOfThoseWhoSawLostWrites(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	seen := f.Desktop(name).Revision()
+	f.Rewind(Restart{Silent: []cluster.Node{"a/2", "a/3"}, LockOut: true}, time.Time{})
+	require.ErrorIs(t, Order{Command: Delete{Name: name}, Seen: &Seen{Revision: seen + 5}}.Overtaken(f.Desktop(name)), ErrOvertaken)
+}

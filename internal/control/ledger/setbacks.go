@@ -58,7 +58,11 @@ func (d *Desktop) discontinue(action string) {
 // Rewind marks the residents that nodes which are being locked out could have written by themselves. It goes with Restart.
 func (s *State) Rewind(r Restart, now time.Time) {
 	t := &txn{State: s, now: now}
-	t.editAll(func(d *Desktop) bool { return r.LockOut && d.WritableBy(r.Silent) }, t.rewind)
+	t.editAll(func(d *Desktop) bool { return r.LockOut && d.WritableBy(r.Silent) }, func(d *Desktop) {
+		if t.rewind(d); !t.Guarded() && t.Version >= revisionsSince { // which every node takes from the snapshot
+			d.discontinue("site.recover")
+		}
+	})
 }
 
 // WritableBy reports whether the nodes hold enough of a resident's replicas to have acknowledged a write by themselves (D1).

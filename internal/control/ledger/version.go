@@ -36,7 +36,11 @@ func (t *txn) agree() {
 	if len(t.Nodes) < cluster.MinNodes || len(spoken) == 0 || slices.Min(spoken) <= t.Version { // a new site has yet to hear from its founders
 		return
 	}
-	t.Version = slices.Min(spoken)
+	used := t.Version > firstVersion || len(t.Desktops) > 0
+	unguarded := !t.Guarded()
+	if t.Version = slices.Min(spoken); used && unguarded && t.Guarded() {
+		t.reviewUpgraded()
+	}
 	t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
 }
 

@@ -45,7 +45,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 			s.answered(msg)
 		} else if msg.Search == a.muster.search {
 			a.muster.answered(from.Site(), msg)
-		} else if e := a.tasks[msg.Name]; e != nil {
+		} else if e := a.tasks[msg.Name]; !a.nameSync.located(from.Site(), msg) && e != nil {
 			e.canvassed(from.Site(), msg)
 		}
 	case Prove:

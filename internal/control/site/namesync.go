@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,11 @@ type rollCall struct {
 	after     string // all up to this name is in the ledger
 	proposing bool
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
+
+	// A node of protocol version 2 lists only the names that this site is a registrar of. Its site is then asked about each name in question.
+	partial bool
+	search  uint64 // of those questions; zero until the roll has ended
+	located map[string]ledger.Sighting
 }
 
 // follow starts a name sync that the ledger has begun, and forgets one that it has ended.
@@ -76,9 +82,43 @@ func (m *nameSync) ask(site cluster.Site) {
 	if m.parts[site] == nil {
 		m.parts[site] = &rollCall{}
 	}
-	if call := m.parts[site]; !call.proposing {
+	switch call := m.parts[site]; {
+	case call.proposing:
+	case call.search != 0:
+		m.inquire(site, call)
+	default:
 		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.ledger.Lost(), m.round})
 	}
+}
+
+// inquire asks a site about the next names in question, and records its answers once it has all.
+func (m *nameSync) inquire(site cluster.Site, call *rollCall) {
+	var roll []ledger.Sighting
+	names := m.ledger.InQuestion(call.after, maxRoll)
+	for _, name := range names {
+		if seen, ok := call.located[name]; ok {
+			roll = append(roll, seen)
+		} else {
+			m.sendSite(site, m.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.cfg.Self.Node, Name: name, After: math.MaxUint64})
+		}
+	}
+	if len(roll) == len(names) {
+		clear(call.located)
+		m.enrol(site, call, roll)
+	}
+}
+
+// located reports whether the answer is to one of inquire's questions.
+func (m *nameSync) located(by cluster.Site, l Located) bool {
+	call := m.parts[by]
+	if call == nil || call.search == 0 || call.search != l.Search {
+		return false
+	}
+	if len(call.located) == 0 {
+		m.alarm.In(locateRepeat)
+	}
+	call.located[l.Name] = l.Sighting
+	return true
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
@@ -109,11 +149,17 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 	}
 	site := from.Site()
 	call := m.parts[site]
-	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round && msg.Review != 0 || msg.After != call.after || len(msg.Roll) > maxRoll {
+	if call == nil || call.proposing || call.search != 0 || msg.View != m.view || msg.Review != m.round && msg.Review != 0 || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
-	last := len(msg.Roll) < maxRoll
-	c := ledger.Enrol{Site: site, View: m.view, Roll: msg.Roll, Last: last && !call.busy, Review: m.round}
+	call.partial = call.partial || msg.Review != m.round
+	m.enrol(site, call, msg.Roll)
+}
+
+// enrol records a part of a site's roll, and asks for the next.
+func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting) {
+	last := len(roll) < maxRoll
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy && !call.partial, Review: m.round}
 	if c.Review != 0 {
 		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.ledger.Concerns(seen) })
 	}
@@ -122,10 +168,13 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 		busy := c.Review != 0 && errors.Is(err, ledger.ErrBusy)
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
+		case last && call.partial:
+			*call = rollCall{busy: call.busy || busy, search: m.cfg.Rand.Uint64() | 1, located: map[string]ledger.Sighting{}}
+			m.ask(site)
 		case last:
 			*call = rollCall{}
 		default:
-			call.after, call.busy = msg.Roll[len(msg.Roll)-1].Name, call.busy || busy
+			call.after, call.busy = roll[len(roll)-1].Name, call.busy || busy
 			m.ask(site)
 		}
 	})

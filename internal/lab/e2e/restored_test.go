@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 func TestASiteThatIsRestoredFromABackupDefersToTheOthers(t *testing.T) {
@@ -90,4 +92,34 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 	w.whole()
 	w.must("move", "alice", string(west))
 	w.alarm(west, "has set aside copies of disks that may be later.*alice")
+}
+
+func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
+	w := twoSites(t)
+	alice := w.idle("alice")
+	written := time.Now()
+	w.must("prepare", "alice", string(west))
+	alice.checkpointed(west, written)
+	boot := w.hit(w.Kill, w.Nodes(north)...)
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, os.Remove(site.LedgerPath(w.nodes[node].DataDir)))
+	}
+	boot()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(w.Nodes(north)[0]).run("site", "recover", "north", "--retry-for", "0s").stdout, "north/1, north/2 and north/3 have no ledger")
+	})
+	w.must("site", "recover", "north", "--yes")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("desktop", "recover", "alice").stdout, "set aside on north/1, north/2, north/3")
+	})
+	require.Contains(t, w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout, "may be its latest")
+
+	for _, node := range w.Nodes(north) {
+		folders := w.list(node, "aside")
+		require.Len(t, folders, 1)
+		require.NoError(t, os.RemoveAll(folders[0]))
+	}
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -77,6 +78,45 @@ func TestAForcedLedgerReplacesNoEntriesOfNodesThatItDidNotKnow(t *testing.T) {
 		s.keepsWriting(2 * soon)
 		s.neverRebooted()
 	})
+}
+
+// The first recovery reaches only its own node, which then fails. The second is of the same log, and leaves another node out.
+func TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne(t *testing.T) {
+	for _, first := range []cluster.Node{"a/1", "a/3"} {
+		play(t, func(s stage) {
+			s.stormy = true
+			third := map[cluster.Node]*node{"a/1": s.node("a/3"), "a/3": s.node("a/1")}[first]
+			s.d.trash(time.Hour) // which each recovery counts from its own moment
+			s.rest()
+			s.run(soon)
+			s.stormy = true
+			off := third.crash()
+			s.node("a/2").crash().heal()
+			s.node(first).crash().heal()
+			s.run(soon)
+			missed := lose[consensus.Reset](s, to("a/2"))
+			deaf := lose[consensus.Standing](s, func(packet) bool { return len(missed.packets) > 0 })
+			s.recoverAt(first)
+			s.run(300 * time.Millisecond)
+			away := s.node(first).unplug()
+			missed.stop()
+			deaf.stop()
+			s.node("a/2").crash().heal()
+			off.heal()
+			s.run(soon)
+			s.recoverAt("a/2")
+			s.run(soon)
+
+			s.node(first).trouble.declaredLost = true // it may stop, and must not go on with a state of its own
+			away.heal()
+			s.run(3 * soon)
+			if n := s.node(first); n.serving() {
+				require.Equal(s, s.node("a/2").daemon.agent.State().Snapshot()(), n.daemon.agent.State().Snapshot()())
+			} else {
+				require.True(s, n.daemon.dead)
+			}
+		})
+	}
 }
 
 func TestASurveyThatStoodStillBeginsAgain(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,43 @@ func TestAPowerCutSetsNoCheckpointAside(t *testing.T) {
 			require.Empty(s, n.aside(s.d), n)
 		}
 		s.d.remove()
+	})
+}
+
+// answersAsVersion2 makes the other sites' nodes drop what tells a review from any name sync.
+func (s stage) answersAsVersion2() {
+	s.net.listen(func(p packet) bool {
+		q, ok := p.msg.(site.ListNames)
+		if ok && q.Review != 0 {
+			q.Review = 0
+			s.after(0, func() {
+				if from := s.node(p.from.Node).daemon; from != nil {
+					from.send(p.to.name, q)
+				}
+			})
+			return true
+		}
+		return false
+	})
+}
+
+func TestARestoredSiteAsksSitesOfTheLastReleaseAboutEachDesktop(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3, 3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		state, name := s.node("a/1").daemon.agent.State(), "d"
+		for slices.Contains(state.Registrars(name), "a") {
+			name += "d"
+		}
+		s.d.remove()
+		s.d = s.create(name, "a")
+		s.rest()
+		s.answersAsVersion2()
+		s.doubtful = true
+		backups := s.backups()
+		s.tour("b")
+		s.run(soon)
+		s.powerCut("a", func(n *node) { n.fs = backups[n] })
+		s.rest()
+		require.EqualValues(s, "b", s.record("a/1").Site)
 	})
 }
 
