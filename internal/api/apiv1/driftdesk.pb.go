@@ -12011,7 +12011,9 @@ type LostDesktop struct {
 	// Of its latest deletion that is known, if any. From an earlier checkpoint it comes back deleted.
 	DeletedEpoch uint64 `protobuf:"varint,7,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	// No node that answers has one of the layers under its disk, so it cannot be recovered for now.
-	LacksLayers   bool `protobuf:"varint,8,opt,name=lacks_layers,json=lacksLayers,proto3" json:"lacks_layers,omitempty"`
+	LacksLayers bool `protobuf:"varint,8,opt,name=lacks_layers,json=lacksLayers,proto3" json:"lacks_layers,omitempty"`
+	// The nodes that have set a copy of its disk aside, which may be later than any checkpoint. It cannot be discarded while there are any.
+	AsideNodes    []string `protobuf:"bytes,9,rep,name=aside_nodes,json=asideNodes,proto3" json:"aside_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12100,6 +12102,13 @@ func (x *LostDesktop) GetLacksLayers() bool {
 		return x.LacksLayers
 	}
 	return false
+}
+
+func (x *LostDesktop) GetAsideNodes() []string {
+	if x != nil {
+		return x.AsideNodes
+	}
+	return nil
 }
 
 // A desktop's disk as it was at one moment, which one node of a standby has kept.
@@ -14418,7 +14427,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
-	"\x05risks\x18\x04 \x03(\tR\x05risks\"\x84\x02\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xa5\x02\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -14427,7 +14436,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rstandby_sites\x18\x05 \x03(\tR\fstandbySites\x12:\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x18.driftdesk.v1.CheckpointR\vcheckpoints\x12#\n" +
 	"\rdeleted_epoch\x18\a \x01(\x04R\fdeletedEpoch\x12!\n" +
-	"\flacks_layers\x18\b \x01(\bR\vlacksLayers\"\xd9\x01\n" +
+	"\flacks_layers\x18\b \x01(\bR\vlacksLayers\x12\x1f\n" +
+	"\vaside_nodes\x18\t \x03(\tR\n" +
+	"asideNodes\"\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
