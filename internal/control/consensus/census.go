@@ -84,8 +84,7 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 	}
 	m.census.answers[from] = s
 	if m.raft == nil && len(m.Awaited()) == 0 && !m.Bereft() {
-		log, _ := m.newest()
-		m.admit(log)
+		m.admit(m.toFollow())
 	}
 }
 
@@ -102,13 +101,42 @@ func (m *Member) newest() (*logImage, cluster.Node) {
 		if t := s.log.hard.GetTerm(); t > term || t == term && leader == "" {
 			term, leader = t, s.Leader
 		}
-		theirTerm, theirIndex := s.log.last()
-		bestTerm, bestIndex := best.last()
-		if cmp.Or(cmp.Compare(theirTerm, bestTerm), cmp.Compare(theirIndex, bestIndex), cmp.Compare(s.log.hard.GetCommit(), best.hard.GetCommit())) > 0 {
+		if compareLogs(s.log, best) > 0 {
 			best = s.log
 		}
 	}
 	return &logImage{&pb.HardState{Term: &term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}, leader
+}
+
+func compareLogs(a, b *logImage) int {
+	aTerm, aIndex := a.last()
+	bTerm, bIndex := b.last()
+	return cmp.Or(cmp.Compare(aTerm, bTerm), cmp.Compare(aIndex, bIndex), cmp.Compare(a.hard.GetCommit(), b.hard.GetCommit()))
+}
+
+// toFollow is newest, but for a learner's log that is ahead of all the voters', as after a restore from backups of different times.
+// The voters do not wait for learners, so one may go on without that log while another takes its entries for committed.
+func (m *Member) toFollow() *logImage {
+	log, _ := m.newest()
+	var best *logImage
+	for _, id := range log.voters() {
+		var theirs *logImage
+		if s := m.census.answers[m.names[id]]; id == m.id {
+			theirs = m.log.export()
+		} else if s != nil {
+			theirs = s.log
+		}
+		if theirs != nil && (best == nil || compareLogs(theirs, best) > 0) {
+			best = theirs
+		}
+	}
+	if best == nil || compareLogs(best, log) >= 0 || forkOf(best.hard.GetTerm()) != forkOf(log.hard.GetTerm()) {
+		return log
+	}
+	if _, index := best.last(); index == 1 || !slices.Equal(slices.Sorted(slices.Values(best.voters())), slices.Sorted(slices.Values(log.voters()))) {
+		return log // the voters have lost theirs, or are not the ones that were waited for
+	}
+	return &logImage{&pb.HardState{Term: log.hard.Term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}
 }
 
 // Awaited returns the nodes without whose answers this member cannot be admitted.

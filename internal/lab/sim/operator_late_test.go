@@ -86,7 +86,7 @@ func TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne(t *testing.T) {
 		play(t, func(s stage) {
 			s.stormy = true
 			third := map[cluster.Node]*node{"a/1": s.node("a/3"), "a/3": s.node("a/1")}[first]
-			s.d.trash(time.Hour) // which each recovery counts from its own moment
+			s.d.remove()
 			s.rest()
 			s.run(soon)
 			s.stormy = true
@@ -111,7 +111,7 @@ func TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne(t *testing.T) {
 			away.heal()
 			s.run(3 * soon)
 			if n := s.node(first); n.serving() {
-				require.Equal(s, s.node("a/2").daemon.agent.State().Snapshot()(), n.daemon.agent.State().Snapshot()())
+				require.True(s, n.daemon.agent.Votes(third.name), "it has the voters of its own fork")
 			} else {
 				require.True(s, n.daemon.dead)
 			}

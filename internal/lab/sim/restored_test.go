@@ -84,6 +84,32 @@ func TestAPowerCutSetsNoCheckpointAside(t *testing.T) {
 	})
 }
 
+// The backups are of different times, and the node that does not vote has the latest.
+func TestANonVoterWhoseLedgerIsAheadOfARestoredSitesFollowsIt(t *testing.T) {
+	playOn(t, config{sites: []int{4, 3}, failoverAfter: shortFailover}, 3**plays, func(s stage) {
+		s.d.remove()
+		s.rest()
+		s.stormy = true
+		backups, learner := s.backups(), s.node("a/4")
+		for range 1 + s.rand.IntN(3) {
+			s.leader("a").crashDaemon().heal()
+			s.run(soon)
+			s.command("a", ledger.SetUplink{})
+		}
+		require.False(s, learner.daemon.agent.Votes(learner.name))
+		late := learner.crash()
+		for _, n := range s.site("a")[:3] {
+			s.after(s.between(0, 200*time.Millisecond), n.crashOnto(backups[n]).heal)
+		}
+		s.run(s.between(0, 2*time.Second))
+		late.heal()
+		s.listings = map[cluster.Site]listing{}
+		s.rest()
+		s.run(time.Second)
+		require.Equal(s, s.node("a/1").daemon.agent.State().Snapshot()(), learner.daemon.agent.State().Snapshot()())
+	})
+}
+
 // answersAsVersion2 makes the other sites' nodes drop what tells a review from any name sync.
 func (s stage) answersAsVersion2() {
 	s.net.listen(func(p packet) bool {

@@ -1,6 +1,6 @@
 # Sites of the last release answered a review in part
 
-**Found by** a tester, from reading.
+**Found by** a tester.
 
 **How it showed.** A restored site kept running a desktop that had left, if the other sites ran the last release and it was no registrar of the name.
 
