@@ -8,9 +8,9 @@
 
 **Fix.** Such a write is spilled while the desktop is paused to leave, between two tries at opening the store.
 
-**Cost.** None.
+That left file systems on which overwriting needs room. Opening a store writes its unsynced records again, and when that failed the store stayed closed, so the move could not read it.
+The failed store is now only halted, and is read until the next has opened. It is closed if that fails for any reason but a lack of room.
 
-**Status** open where overwriting needs room, as on a file system that copies on write. Opening a store writes its unsynced records again. If that fails, the store stays closed, the move cannot read it, and the desktop boots on a peer after `failover_after`. No write is lost.
-Keeping the old store open for reading would mend it, but its compaction would first have to be stopped. That was not tried.
+**Cost.** For a moment a replica has two indexes in memory.
 
-**Test.** `TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory` in `internal/lab/sim`, whose last part is expected to fail.
+**Test.** `TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory` in `internal/lab/sim`.

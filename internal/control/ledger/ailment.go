@@ -98,14 +98,14 @@ func (c SetAilment) apply(t *txn) error {
 	return nil
 }
 
-// relieve drains a node whose disk is failing, and ends that drain once it is not. A site drains
+// relieve drains a node whose disk is failing or whose port is slow, and ends that drain once it is well. A site drains
 // one node at most by itself, and none while it has any other drain or too few nodes up to lose one.
 func (t *txn) relieve(node cluster.Node) {
 	ailment := t.Nodes[node].Ailment
 	switch drain := t.Drains[node]; {
 	case drain.Unasked && !ailment.Lasting:
 		_ = EndDrain{node}.apply(t)
-	case ailment.OfDisk() && t.Failing(node) && len(t.Drains) == 0 && t.mayFail():
+	case (ailment.OfDisk() || ailment.Cause == Delayed && t.Guarded()) && t.Failing(node) && len(t.Drains) == 0 && t.mayFail():
 		_ = StartDrain{Node: node, By: "site " + string(t.Site)}.apply(t)
 		drain = t.Drains[node]
 		drain.Unasked = true

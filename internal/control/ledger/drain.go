@@ -28,7 +28,7 @@ type Drain struct {
 	// Removing makes a node give up its replicas, standbys and seat as well.
 	Removing bool `cbor:",omitempty"`
 
-	// Unasked means that the site began it, because the node's disk is failing, and will end it.
+	// Unasked means that the site began it, because of the node's disk or port, and will end it.
 	Unasked bool `cbor:",omitempty"`
 
 	// To are the sites that the desktops of the whole site may go to.

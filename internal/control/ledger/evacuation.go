@@ -78,10 +78,18 @@ func (s *State) EvacuationPast(now time.Time, stuck func(*Desktop) bool) []Step 
 	for i, step := range steps {
 		if step.move.Drain > 0 {
 			moving[step.Host.Node]++
-			steps[i].Due = moving[step.Host.Node] <= drainMoves
+			steps[i].Due = moving[step.Host.Node] <= s.places(step.Host.Node)
 		}
 	}
 	return steps
+}
+
+// places returns how many moves the drains keep going on a host. Through a slow port, each would take all that it has to spare.
+func (s *State) places(host cluster.Node) int {
+	if s.SlowPort(host) {
+		return 1
+	}
+	return drainMoves
 }
 
 func (s *State) burdensome(d *Desktop) bool {

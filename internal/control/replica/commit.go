@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -38,9 +39,15 @@ func (c *commit) run(r *Replica) {
 	c.err = c.write(r, r.Store())
 }
 
-func (c *commit) open(r *Replica) error {
+func (c *commit) open(r *Replica) (err error) {
 	if old := r.Store(); old != nil {
-		_ = old.Close() // it has failed already
+		old.Halt()
+		defer func() {
+			// Opening writes, which a full disk may refuse for long. The desktop can leave only while its disk can be read.
+			if !errors.Is(err, syscall.ENOSPC) || r.Store() != old {
+				_ = old.Close() // it has failed already
+			}
+		}()
 	}
 	open := store.Reopen
 	if c.first {

@@ -11,7 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 const never = time.Hour // for a sync
@@ -161,9 +160,7 @@ func TestADesktopWhoseWriteHasMetAFullDiskLeavesWithItsMemory(t *testing.T) {
 	playOn(t, patient, *plays, func(s stage) { require.True(s, s.leavesFullHost(memfs.OpWrite)) })
 
 	t.Run("on a file system that needs room to overwrite", func(t *testing.T) {
-		var left bool
-		playOn(t, patient, 1, func(s stage) { left = s.leavesFullHost(memfs.OpSync) })
-		openbug.Shows(t, "full-host-drain-never-pauses", func(t openbug.T) { require.True(t, left) })
+		playOn(t, patient, *plays, func(s stage) { require.True(s, s.leavesFullHost(memfs.OpSync)) })
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestARestartOnASlowDiskWaitsForNoSync(t *testing.T) {
@@ -132,13 +131,17 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 }
 
 func TestDesktopsAreMovedOffASlowPort(t *testing.T) {
-	var host cluster.Node
-	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, 1, func(s stage) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, (*plays+3)/4, func(s stage) {
 		s.stormy = true
-		s.node("a/1").portDelay = 100 * time.Millisecond
+		slow := s.node("a/1")
+		slow.portDelay = 100 * time.Millisecond
 		s.until("the site notices", noticedWithin, func() bool { return s.ailment("a/1").Cause == ledger.Delayed })
-		s.run(time.Minute)
-		host, s.node("a/1").portDelay = s.d.record.Host.Node, 0
+		s.run(20 * time.Second)
+		require.Equal(s, slow.name, s.d.record.Host.Node, "a port that is slow for a moment moves nobody")
+		s.run(40 * time.Second)
+		require.NotEqual(s, slow.name, s.d.record.Host.Node)
+		slow.portDelay = 0
+		s.until("the drain ends", time.Minute, func() bool { return len(slow.daemon.agent.State().Drains) == 0 })
+		s.neverRebooted()
 	})
-	openbug.Shows(t, "slow-port-never-drained", func(t openbug.T) { require.NotEqual(t, cluster.Node("a/1"), host) })
 }

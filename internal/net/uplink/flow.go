@@ -36,7 +36,7 @@ type Flow struct {
 }
 
 // Open starts a flow to a node. It asks for nothing until it is told a need, and must be closed.
-// Inside the site, it is always granted.
+// Inside the site, it is always granted, and only a slow port limits it.
 func (l *Link) Open(to cluster.Node) *Flow { return l.open(to, false, false, false) }
 
 // open is Open, or else starts a flow between this node and somewhere outside the cluster.
@@ -134,19 +134,20 @@ func (f *Flow) Status() policy.Status {
 
 // Watch returns the flow's standing, and a channel that is closed when the next grant comes.
 func (f *Flow) Watch() (policy.Status, <-chan struct{}) {
-	if f.local {
-		return policy.InsideSite, nil
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.status(clock.Now()), f.changed
 }
 
 func (f *Flow) status(now clock.Time) policy.Status {
-	if f.link.SlowPort() && !f.users {
-		return f.port.Limit(f.claim.Status(now))
+	status := policy.InsideSite
+	if !f.local {
+		status = f.claim.Status(now)
 	}
-	return f.claim.Status(now)
+	if f.link.SlowPort() && !f.users {
+		return f.port.Limit(status)
+	}
+	return status
 }
 
 // ErrNoScheduler ends the wait of a flow that one of its schedulers has long not answered.
@@ -175,7 +176,7 @@ func (f *Flow) Await(ctx context.Context) (policy.Status, error) {
 
 // Write sends p at the granted rate, waiting as Await does while there is none. One goroutine at a time may call it.
 func (f *Flow) Write(ctx context.Context, conn *wan.Conn, p []byte) error {
-	if f.local {
+	if f.local && !f.link.SlowPort() {
 		_, err := conn.Write(p)
 		return err
 	}
@@ -207,6 +208,11 @@ func (f *Flow) admit(conn *wan.Conn, status policy.Status, bytes int) policy.Chu
 	if conn != f.conn {
 		f.conn = conn
 		f.pacer.Restart()
+	}
+	if f.local { // which tells no scheduler, and so looks at its port here
+		stats, _ := conn.Stats() // zeros once it is closed
+		f.port.Observe(clock.Now(), policy.Path(stats))
+		return f.pacer.Next(clock.Now(), status, bytes)
 	}
 	// A connection that refuses either option fails the write that follows.
 	chunk := f.pacer.Next(clock.Now(), status, bytes)

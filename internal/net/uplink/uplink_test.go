@@ -118,6 +118,15 @@ func TestANodeWithASlowPortSendsOneMoveAtATimeAndSlowly(t *testing.T) {
 	m.await(flows[1], func(s policy.Status) bool { return s.Rate > 0 && s.Capacity == goodput(100) })
 }
 
+func TestAMoveInsideASiteKeepsToWhatASlowPortHasToSpare(t *testing.T) {
+	m := newMesh(t)
+	flow, _ := m.move("a/1", "a/2", mib)
+	m.links["a/1"].SetSlowPort(true)
+	require.Less(t, flow.Status().Rate, goodput(5))
+	m.links["a/1"].SetSlowPort(false)
+	require.Equal(t, policy.InsideSite, flow.Status())
+}
+
 func TestAFlowNeedsAGrantOnlyBetweenSites(t *testing.T) {
 	m := newMesh(t)
 	m.kill("a/1")

@@ -15,7 +15,7 @@ import (
 
 // Open opens the store in dir, or creates it, with room for the given number of
 // pages. All that the store then shows is durable. A store may be open only once
-// at a time.
+// at a time, unless it has been halted.
 func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
 	return open(fs, dir, pages, true, record.Open)
 }

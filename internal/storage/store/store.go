@@ -162,6 +162,13 @@ func (s *Store) Len() int {
 // Bytes returns the size of the store's files.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
+// Halt waits for the changes in progress, and refuses any more. The store can still be read, also while it is opened again.
+func (s *Store) Halt() {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	_ = s.refuse(ErrClosed)
+}
+
 // Close waits for the calls in progress and closes the files. It does not sync them.
 func (s *Store) Close() error {
 	for _, l := range []sync.Locker{&s.tidying, &s.writing, &s.files, &s.mu} {
