@@ -165,9 +165,11 @@ If it fails, it can be repeated.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		token := args[0]
 		if token == "-" {
-			if token, err = firstLine(cmd.InOrStdin()); err != nil {
+			line, err := firstLine(cmd.InOrStdin())
+			if err != nil {
 				return err
 			}
+			token = line.text
 		}
 		token = strings.TrimSpace(token)
 		invitation, err := pki.ParseInvitation(token)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,7 +61,7 @@ Keep the file away from the cluster. Without the key no node can join or be remo
 		if err != nil {
 			return err
 		}
-		if err := createSecret(*out, func(w io.Writer) error { return key.Backup(w, passphrase) }); err != nil {
+		if err := createSecret(*out, func(w io.Writer) error { return key.Backup(w, passphrase.text) }); err != nil {
 			return err
 		}
 		show.Line(cmd.OutOrStdout(), "the key of cluster %s is in %s", key.Trust().Fingerprint(), *out)
@@ -95,7 +96,7 @@ func newKeyRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		key, err := pki.RestoreAuthority(backup, passphrase)
+		key, err := pki.RestoreAuthority(backup, slices.Compact([]string{passphrase.text, passphrase.raw})...)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
@@ -44,13 +46,13 @@ func createSecret(path string, fill func(io.Writer) error) error {
 }
 
 // passphraseFlag adds --passphrase-file to cmd. Without it the function asks at the terminal, once for each prompt.
-func passphraseFlag(cmd *cobra.Command) func(prompts ...string) (string, error) {
+func passphraseFlag(cmd *cobra.Command) func(prompts ...string) (secret, error) {
 	path := cmd.Flags().String("passphrase-file", "", "read the passphrase from the first line of `FILE` (default ask)")
-	return func(prompts ...string) (passphrase string, err error) {
+	return func(prompts ...string) (passphrase secret, err error) {
 		if *path != "" {
 			f, err := os.Open(*path)
 			if err != nil {
-				return "", err
+				return secret{}, err
 			}
 			defer f.Close()
 			return firstLine(f)
@@ -58,12 +60,12 @@ func passphraseFlag(cmd *cobra.Command) func(prompts ...string) (string, error) 
 		for i, prompt := range prompts {
 			typed, err := askSecret(cmd, prompt)
 			if err != nil {
-				return "", err
+				return secret{}, err
 			}
-			if i > 0 && typed != passphrase {
-				return "", errors.New("the passphrases differ")
+			if i > 0 && typed != passphrase.text {
+				return secret{}, errors.New("the passphrases differ")
 			}
-			passphrase = typed
+			passphrase = secret{typed, typed}
 		}
 		return passphrase, nil
 	}
@@ -86,10 +88,17 @@ func askSecret(cmd *cobra.Command, prompt string) (string, error) {
 	return typed, errors.Join(err, term.Restore(fd, state))
 }
 
-// firstLine reads a secret, which need not end in a newline.
-func firstLine(r io.Reader) (string, error) {
+// A secret is a line as its user would type it, and as its file has it. Backups of cf2d4c0 are encrypted with the latter.
+type secret struct{ text, raw string }
+
+// firstLine reads a secret, which need not end in a newline, and may begin with a byte order mark.
+func firstLine(r io.Reader) (secret, error) {
 	const most = 4 << 10
-	text, err := io.ReadAll(io.LimitReader(r, most))
-	line, _, _ := strings.Cut(string(text), "\n")
-	return strings.TrimSuffix(line, "\r"), err
+	raw, err := io.ReadAll(io.LimitReader(r, most))
+	text, _, undecodable := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
+	first := func(b []byte) string {
+		line, _, _ := strings.Cut(string(b), "\n")
+		return strings.TrimSuffix(line, "\r")
+	}
+	return secret{first(text), first(raw)}, errors.Join(err, undecodable)
 }

@@ -38,13 +38,17 @@ func (a *Authority) Backup(w io.Writer, passphrase string) error {
 }
 
 // RestoreAuthority reads what [Authority.Backup] wrote.
-func RestoreAuthority(r io.Reader, passphrase string) (*Authority, error) {
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return nil, err
+func RestoreAuthority(r io.Reader, spellings ...string) (*Authority, error) {
+	var identities []age.Identity
+	for _, passphrase := range spellings {
+		identity, err := age.NewScryptIdentity(passphrase)
+		if err != nil {
+			return nil, err
+		}
+		identities = append(identities, identity)
 	}
 	var text []byte
-	opened, err := age.Decrypt(io.LimitReader(r, maxBackup), identity)
+	opened, err := age.Decrypt(io.LimitReader(r, maxBackup), identities...)
 	if err == nil {
 		text, err = io.ReadAll(opened)
 	}
