@@ -41,6 +41,9 @@ func (a *Agent) noteAges() {
 	if len(a.ledger.Revoked.Owed) == 0 {
 		clear(g.owedSince)
 	}
+	for _, owed := range a.ledger.Revoked.Owed { // a new sweep is last, and the others are noted as they are announced
+		a.withAges(owed[len(owed)-1:])
+	}
 }
 
 // withAges returns a copy of owed revocations, in which sweeps are as much older as this node can vouch for.

@@ -50,6 +50,7 @@ type clientChannel struct {
 	desktop string
 	token   pki.TokenID
 	refusal access.Message // once it is over
+	session uint64         // that the desktop last spoke of
 
 	host       cluster.Node  // where packets go; empty if unknown
 	epoch      cluster.Epoch // the highest that the desktop has been heard in
@@ -139,6 +140,7 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	current := l != nil && l.stage == open && l.desktop == m.desktop && m.epoch >= l.epoch
 	if current {
 		l.host, l.epoch, l.unanswered, l.lookWait, l.told = from, m.epoch, 0, 0, time.Now()
+		l.session = session.IDOf(m.body)
 	}
 	g.mu.Unlock()
 	if current {
@@ -146,7 +148,7 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	}
 }
 
-// cut ends a channel. It is kept for a while, to repeat why.
+// cut ends a channel, and its session, which the client can no longer do. The channel is kept for a while, to repeat why.
 func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 	g.mu.Lock()
 	l := g.channels[id]
@@ -154,11 +156,14 @@ func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 		g.mu.Unlock()
 		return
 	}
-	wasOpen := l.stage == open
+	wasOpen, host, ended := l.stage == open, l.host, l.session
 	l.stage, l.refusal = over, refusal
 	g.mu.Unlock()
 	if wasOpen {
 		g.cfg.Log.Info("cut a client off", "desktop", desktop, "token", l.token.String(), "reason", refusal.Err())
+	}
+	if ended != 0 {
+		g.forward(l, host, session.FarewellOf(ended))
 	}
 	g.tell(l, refusal)
 }

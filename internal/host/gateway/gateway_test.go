@@ -215,3 +215,14 @@ func TestOneUsersChannelsAreBounded(t *testing.T) {
 	require.LessOrEqual(t, len(g.channels), eachPass)
 	require.NotContains(t, g.channels, first.channel.ID)
 }
+
+func TestTheEndOfATokenEndsItsSessionInTheDesktop(t *testing.T) {
+	r := newRig(t)
+	alice, c := r.guest(source, 1), r.user()
+	c.say(access.Carry, "", "hello")
+	alice.inside.Send(alice.expect("hello"), session.Advise(session.FarewellOf(7), 1)) // any packet of that session
+	c.hear()
+	r.revoked.Store(source, true)
+	r.revoked.Store(entry, true)
+	alice.expect(string(session.FarewellOf(7)))
+}

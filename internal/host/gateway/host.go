@@ -95,7 +95,7 @@ func (g *Gateway) deliver(m relay) {
 		return
 	}
 	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
-	if !passed {
+	if !passed && !session.IsFarewell(m.body) { // which brings no input
 		if err := g.cfg.Check(m.desktop, m.token); errors.Is(err, ErrUnsure) {
 			return // the guest has no lease, and would act on the packet once it has, whatever has been revoked
 		} else if err != nil {

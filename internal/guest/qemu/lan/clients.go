@@ -55,6 +55,7 @@ func (l *LAN) Serve(conn Conn) {
 	}
 	i := int(state[0] - 1)
 	if ok := l.takeInput(conn, s.clients[i].address()); !ok || conn.Ended() {
+		l.strand(s.clients[i].address())
 		s.clients[i], l.spares[i] = client{}, nil
 		conn.Close()
 		return
@@ -91,6 +92,7 @@ func (l *LAN) takeInput(conn Conn, from netip.Addr) (ok bool) {
 		if !l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip)) {
 			break
 		}
+		l.trackClient(ip)
 		conn.Consume(end)
 	}
 	return true
@@ -109,14 +111,22 @@ func (s *State) join() int {
 	return i
 }
 
+// clientAt returns the index of the client that has an address, or -1.
+func (s *State) clientAt(address netip.Addr) int {
+	return slices.IndexFunc(s.clients[:], func(c client) bool { return c.host != 0 && c.address() == address })
+}
+
 // enqueue reports whether a packet is for a client. One for which there is no room is dropped, which tells the guest's TCP to slow down.
 // Each connection's latest is kept as a spare, to follow once there is room. Otherwise one that had lost
 // all its packets to others' in an outage would wait for a timer that had doubled all the while.
 func (l *LAN) enqueue(ip header.IPv4) bool {
-	s, to := l.cfg.State, guestnet.Addr(ip.DestinationAddress())
-	i := slices.IndexFunc(s.clients[:], func(c client) bool { return c.host != 0 && c.address() == to })
-	if i < 0 || s.push(i, ip) {
-		return i >= 0
+	s := l.cfg.State
+	i := s.clientAt(guestnet.Addr(ip.DestinationAddress()))
+	if i < 0 {
+		return false
+	}
+	if l.trackInward(ip); s.push(i, ip) {
+		return true
 	}
 	if l.spares[i] == nil {
 		l.spares[i] = map[flow][]byte{}

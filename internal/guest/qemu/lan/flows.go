@@ -43,7 +43,7 @@ func segmentOf(ip header.IPv4) (_ header.TCP, _ flow, ok bool) {
 	return segment, flow{ip.DestinationAddress().As4(), segment.DestinationPort(), segment.SourcePort()}, true
 }
 
-// A flowTable holds the outward ones that the guest had when it last stopped.
+// A flowTable holds those that the guest had when it last stopped.
 type flowTable struct {
 	count uint64
 	flows [maxFlows]flow
@@ -52,7 +52,7 @@ type flowTable struct {
 // outward is what a LAN knows of the guest's outward connections beside its router's stack.
 type outward struct {
 	positions map[flow]position
-	left      map[flow]position // at the guest's last node, of which it has not spoken since
+	left      map[flow]position // at the guest's last node or by a client that has gone, of which it has not spoken since
 	probes    int
 	probed    time.Time
 }
@@ -69,6 +69,7 @@ func (s *State) flows() map[flow]position {
 // note puts in the table the connections that the guest may believe to be open, and some more.
 func (l *LAN) note(all map[flow]position) {
 	maps.Copy(all, l.outward.left)
+	maps.Copy(all, l.inward)
 	maps.Copy(all, l.livePositions())
 	s := l.cfg.State
 	if maps.Equal(all, s.flows()) { // a write would have the pages sent again
@@ -111,7 +112,7 @@ func (l *LAN) probe(now time.Time) {
 		return
 	}
 	if o.probes++; o.probes > maxProbes {
-		o.left = nil
+		clear(o.left)
 	}
 	o.probed = now
 	for f, at := range o.left {

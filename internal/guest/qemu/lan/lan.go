@@ -61,6 +61,7 @@ type LAN struct {
 	Card    *Card
 	router  *router
 	outward outward
+	inward  map[flow]position
 	spares  [maxClients]map[flow][]byte // see enqueue
 	waiting [][]byte                    // frames for the card
 	frame   []byte
@@ -73,12 +74,13 @@ func New(cfg Config) (*LAN, error) {
 		return nil, err
 	}
 	r, err := newRouter(cfg)
-	return &LAN{cfg: cfg, Card: card, router: r, outward: outward{positions: map[flow]position{}}}, err
+	return &LAN{cfg: cfg, Card: card, router: r, outward: outward{positions: map[flow]position{}, left: map[flow]position{}}, inward: map[flow]position{}}, err
 }
 
 // Arrive is called before the guest first runs here. It resets the outward connections that the guest had at its last node.
 func (l *LAN) Arrive() {
 	l.outward.left = l.cfg.State.flows()
+	l.adoptInward()
 	l.probe(time.Now())
 }
 

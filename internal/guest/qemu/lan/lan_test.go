@@ -177,3 +177,32 @@ func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
 	}
 	require.Equal(t, 1, bytes.Count(c.output, guestnet.AppendChunk(nil, message)))
 }
+
+func TestTheGuestIsToldOfAClientThatGoesWithoutAWord(t *testing.T) {
+	l := newLAN(t)
+	c, address := l.connect()
+	guest, client := guestnet.Address(guestnet.Guest), guestnet.Address(address)
+	const waiting, ended = 1000, 1001
+	for _, port := range []uint16{waiting, ended} {
+		l.say(tcpPacket(guest, client, header.TCPFields{SrcPort: 22, DstPort: port, SeqNum: 10, AckNum: 50, Flags: header.TCPFlagSyn | header.TCPFlagAck}, nil))
+	}
+	c.input = guestnet.AppendChunk(nil, tcpPacket(client, guest, header.TCPFields{SrcPort: ended, DstPort: 22, Flags: header.TCPFlagFin}, nil))
+	l.Serve(c)
+	require.NotNil(t, l.heard())
+
+	l.Settle()
+	next := newLAN(t)
+	*next.cfg.State = *l.cfg.State
+	next.Arrive()
+	require.Nil(t, next.heard(), "a move does nothing to a client's connections")
+
+	c.ended = true
+	next.Serve(c)
+	probe := header.TCP(header.IPv4(next.heard()).Payload())
+	require.EqualValues(t, []uint32{waiting, 49, 11}, []uint32{uint32(probe.SourcePort()), probe.SequenceNumber(), probe.AckNumber()})
+	require.Nil(t, next.heard())
+	next.say(tcpPacket(guest, client, header.TCPFields{SrcPort: 22, DstPort: waiting, SeqNum: 11, AckNum: 50, Flags: header.TCPFlagAck}, nil))
+	var answer header.IPv4
+	require.Eventually(t, func() bool { answer = next.heard(); return answer != nil }, time.Minute, time.Millisecond)
+	require.Equal(t, header.TCPFlagRst, header.TCP(answer.Payload()).Flags())
+}

@@ -323,3 +323,15 @@ func TestAnOutwardConnectionOutlivesAMove(t *testing.T) {
 	r.move()
 	openbug.Shows(t, "move-resets-outward-connections", func(t openbug.T) { require.NoError(t, echo()) })
 }
+
+func TestAPortCanBeUsedAgainAsSoonAsItsGuestHasResetIt(t *testing.T) {
+	var server hungServer
+	r := newRig(t, server.dial)
+	for i := range int32(50) {
+		conn := r.dial(40000)
+		require.NotNil(t, conn)
+		require.NoError(t, conn.CloseWrite())
+		await(t, "it reaches the server", func() bool { return server.reached.Load() > i })
+		conn.Reset()
+	}
+}

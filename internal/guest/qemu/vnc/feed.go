@@ -36,12 +36,14 @@ type feed struct {
 	held    []uint32  // keys other than modifiers
 	nextKey time.Time // not before
 	served  bool      // since the last sweep
+
+	opened, nextPointer time.Time
 }
 
 // newFeed opens a session without waiting for the server's answers, which are always the same.
 func newFeed(conn *net.UnixConn, format pixelFormat, zrle bool) *feed {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &feed{conn: conn, events: make(chan event, 1), close: func() { cancel(); conn.Close() }}
+	f := &feed{conn: conn, opened: time.Now(), events: make(chan event, 1), close: func() { cancel(); conn.Close() }}
 	const shared = true
 	f.send(encode([]byte(version), uint8(noSecurity), shared,
 		[4]byte{setPixelFormat}, format, [2]byte{setEncodings}, uint16(2), rawEncoding, desktopSize))

@@ -14,6 +14,12 @@ const (
 	// keyGap keeps a burst from overflowing the keyboard's 16 bytes. The rest of it waits in the connection, and moves with that.
 	keyGap = 10 * time.Millisecond
 
+	// pointerGap does the same for the mouse, whose queue holds four events. While that is full, a press and its release cancel out.
+	// A guest that has just arrived may take none for a while, so the gap is coldGap for the first coldFor of a feed.
+	pointerGap = 5 * time.Millisecond
+	coldGap    = 50 * time.Millisecond
+	coldFor    = 300 * time.Millisecond
+
 	maxEncodings = 1024
 	maxHeld      = 10 // keys
 )
@@ -178,7 +184,13 @@ func (v *viewer) forward(f *feed, message []byte) bool {
 			return true // show asks for more
 		}
 	case pointerEvent:
-		v.Pointer = [6]byte(message)
+		now := time.Now()
+		if now.Before(f.nextPointer) {
+			return v.superseded(message)
+		}
+		if v.Pointer, f.nextPointer = [6]byte(message), now.Add(pointerGap); now.Sub(f.opened) < coldFor {
+			f.nextPointer = now.Add(coldGap)
+		}
 	case keyEvent:
 		if time.Now().Before(f.nextKey) {
 			return false
@@ -193,6 +205,12 @@ func (v *viewer) forward(f *feed, message []byte) bool {
 	}
 	f.send(message)
 	return true
+}
+
+// superseded reports whether the pointer event at the head of the input only moves the pointer, and the next moves it on.
+func (v *viewer) superseded(event []byte) bool {
+	next := v.conn.Input()[len(event):]
+	return len(next) >= len(event) && next[0] == pointerEvent && event[1] == v.Pointer[1] && next[1] == event[1]
 }
 
 // show passes on as much as there is room for.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,6 +81,26 @@ func TestNoKeyOrButtonSticksInAMove(t *testing.T) {
 	r.send(key(shift, false))
 	r.until(func() bool { return len(r.server.heard()) == 3 })
 	require.Equal(t, [][]byte{key(shift, true), drag, key(shift, false)}, r.server.heard())
+}
+
+func TestABurstOfClicksIsSpacedAndOnlyMotionIsLeftOut(t *testing.T) {
+	r := newRig(t)
+	r.open()
+	var burst []byte
+	for x := range byte(100) {
+		burst = append(burst, pointerEvent, x/25%2, 0, x, 0, 0)
+	}
+	began := time.Now()
+	r.send(burst)
+	r.until(func() bool {
+		heard := r.server.heard()
+		return len(heard) > 0 && heard[len(heard)-1][3] == 99
+	})
+	heard := r.server.heard()
+	require.GreaterOrEqual(t, time.Since(began), time.Duration(len(heard)-1)*pointerGap)
+	for _, x := range []byte{25, 50, 75} {
+		require.Contains(t, heard, []byte{pointerEvent, x / 25 % 2, 0, x, 0, 0})
+	}
 }
 
 func TestOlderVersionsShakeHands(t *testing.T) {

@@ -98,6 +98,21 @@ func decode(packet []byte) (h header, p stream.Packet, err error) {
 	return h, p, err
 }
 
+// IDOf returns the session that a packet names, or zero.
+func IDOf(packet []byte) uint64 {
+	r := field.Reader{Rest: packet}
+	if h := decodeHeader(&r); r.Err == nil {
+		return h.session
+	}
+	return 0
+}
+
+// IsFarewell reports whether all that a packet does is to end its session.
+func IsFarewell(packet []byte) bool {
+	h, _, err := decode(packet)
+	return err == nil && h.purpose == leave
+}
+
 // OnlyAcknowledges reports whether a packet has no data, and so will get no answer.
 func OnlyAcknowledges(packet []byte) bool {
 	h, p, err := decode(packet)

@@ -1,0 +1,57 @@
+package lan
+
+import (
+	"net/netip"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+)
+
+// A client that goes without a word leaves the guest's programs waiting for its data. So the LAN knows the connections on which
+// a client has yet to end that, and has them reset in the same way as the outward ones that a move leaves behind.
+
+// trackInward follows a packet that the guest sends to a client.
+func (l *LAN) trackInward(ip header.IPv4) {
+	segment, f, ok := segmentOf(ip)
+	if !ok {
+		return
+	}
+	at := position{segment.SequenceNumber(), segment.AckNumber()}
+	switch _, known := l.inward[f]; {
+	case segment.Flags().Contains(header.TCPFlagRst):
+		delete(l.inward, f)
+	case segment.Flags().Contains(header.TCPFlagSyn|header.TCPFlagAck) && len(l.inward) < maxFlows-guestnet.MaxFlows:
+		l.inward[f] = position{at.sent + 1, at.acked}
+	case known:
+		l.inward[f] = at
+	}
+}
+
+// trackClient follows a packet that a client sends to the guest.
+func (l *LAN) trackClient(ip header.IPv4) {
+	if segment, _, ok := segmentOf(ip); ok && segment.Flags().Intersects(header.TCPFlagFin|header.TCPFlagRst) {
+		delete(l.inward, flow{ip.SourceAddress().As4(), segment.SourcePort(), segment.DestinationPort()})
+	}
+}
+
+// strand resets the connections of a client that has gone.
+func (l *LAN) strand(address netip.Addr) {
+	for f, at := range l.inward {
+		if f.remote == address.As4() {
+			delete(l.inward, f)
+			l.outward.left[f], l.outward.probes, l.outward.probed = at, 0, time.Time{}
+		}
+	}
+}
+
+// adoptInward takes the connections of clients that are still there out of those that the guest had at its last node.
+func (l *LAN) adoptInward() {
+	for f, at := range l.outward.left {
+		if l.cfg.State.clientAt(netip.AddrFrom4(f.remote)) >= 0 {
+			delete(l.outward.left, f)
+			l.inward[f] = at
+		}
+	}
+}
