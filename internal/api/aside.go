@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -28,6 +29,23 @@ func (s *server) asideAlarms() []string {
 			if !state.LockedOut(node) {
 				found.add(fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
 					"save one with 'driftdesk node export', or remove it)", node, doubts[c.Doubt]), realOne(state, c))
+			}
+		}
+	}
+	return found.sentences()
+}
+
+// onlyAside names the disks that are set aside on a node, or on any for the whole site, and on no node that would be left.
+func onlyAside(state *ledger.State, leaving cluster.Node) []string {
+	found := findings{}
+	for node, copies := range state.Asides {
+		if state.LockedOut(node) || leaving != ledger.WholeSite && node != leaving {
+			continue
+		}
+		for _, c := range copies {
+			stays := func(n cluster.Node) bool { return n != leaving && !state.Removing(n) && !state.LockedOut(n) }
+			if leaving == ledger.WholeSite || !slices.ContainsFunc(state.KeepingAside(c.Name, c.ID), stays) {
+				found.add(fmt.Sprintf("%s has set aside disks of which no node that stays has a copy (save them with 'driftdesk node export', and remove their folders)", node), c.Name)
 			}
 		}
 	}

@@ -24,3 +24,14 @@ func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing
 		require.Contains(t, strings.Join(p.consequences, "\n"), want)
 	}
 }
+
+func TestWhatLeavesNamesTheDisksThatOnlyItHasSetAside(t *testing.T) {
+	state := ledger.NewState("a")
+	ann, bob := ledger.Aside{Name: "ann", ID: "1"}, ledger.Aside{Name: "bob", ID: "2"}
+	state.Asides = map[cluster.Node][]ledger.Aside{"a/1": {ann, bob}, "a/2": {ann}}
+	require.Len(t, onlyAside(state, ledger.WholeSite), 2)
+	require.Empty(t, onlyAside(state, "a/2"))
+	only := onlyAside(state, "a/1")
+	require.Len(t, only, 1)
+	require.Regexp(t, "^a/1 has set aside .*: bob$", only[0])
+}

@@ -139,7 +139,7 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 				found.add(obstacle, step.Name)
 			}
 		}
-		drains[i].Obstacles = found.sentences()
+		drains[i].Obstacles = append(found.sentences(), drains[i].GetObstacles()...)
 		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
 			s.awaitCopies(ctx, node, drains[i])
 		}
@@ -191,6 +191,12 @@ func (s *server) describeDrain(state *ledger.State, node cluster.Node, steps []l
 		}
 	}
 	out.Done = out.GetDesktops()+out.GetReplicas()+out.GetStandbys() == 0 && !out.GetSeat()
+	switch aside := onlyAside(state, node); {
+	case len(aside) > 0 && order.Removing && state.Nodes[node].Health == ledger.Up: // its alarm would go with it
+		out.Done, out.Obstacles = false, aside
+	case order.Removing || node == ledger.WholeSite:
+		out.Cautions = append(out.Cautions, aside...)
+	}
 	for _, other := range s.Roster.Nodes(state.Site) {
 		if health := state.Nodes[other].Health; node != ledger.WholeSite && other != node && health != ledger.Up && health != ledger.Absent && health != ledger.Lost {
 			out.Cautions = append(out.Cautions, fmt.Sprintf("%s is not up, so stopping %s as well may cost the site its quorum, and desktops their disks", other, node))

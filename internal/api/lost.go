@@ -73,6 +73,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 	var health ledger.Health
 	var c ledger.Command = ledger.LoseNode{Node: node}
 	var back error
+	var aside []string
 	found, stakes, left := findings{}, risks{}, 0
 	err = s.read(func(state *ledger.State) {
 		look := s.Site.Agent.Look()
@@ -90,6 +91,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 		for _, d := range state.Desktops {
 			found.addLoss(stakes, state, d, loss{gone: []cluster.Node{node}, present: state.Live})
 		}
+		aside = onlyAside(state, node)
 		for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return slices.Contains(e.Nodes, node) }) {
 			found.add(neverErased(node), e.Name)
 		}
@@ -111,7 +113,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 	if confirm {
 		err = s.applyNow(ctx, c, string(node))
 	}
-	return &apiv1.DeclareLostResponse{Consequences: append(consequences, found.sentences()...), Risks: stakes.list()}, err
+	return &apiv1.DeclareLostResponse{Consequences: slices.Concat(consequences, found.sentences(), aside), Risks: stakes.list()}, err
 }
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -64,6 +66,11 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	w.alarm(north, "has lost its ledger.*site recover")
 	require.Contains(t, w.must("site", "recover", "north/1", "--yes"), "an empty one starts")
 	w.alarm(north, string(host.Name)+" has set aside .*node export.*: alice")
+
+	drain, err := w.at("north/1").StartDrain(w.soon(), &apiv1.StartDrainRequest{Target: string(north)})
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(drain.GetDrain().GetCautions(), "\n"), "has set aside disks")
+	w.must("site", "undrain", string(north))
 
 	folders, err := filepath.Glob(filepath.Join(host.DataDir, "aside", "alice.*"))
 	require.NoError(t, err)
