@@ -7,7 +7,8 @@
 **Cause.** A damaged standby's replica is closed while it is emptied. If the ledger gave the standby up in that time, the node then had no replica to close, and only closing one removed a folder. A replica that is closed because its disk has grown had the same gap.
 
 **Fix.** Both end in one function, which removes the folder or sets it aside if the ledger no longer wants it. All four seeds passed with it.
+New random faults found a sibling: a restore under a running daemon brought back folders of erased desktops, which only a start swept. The sweep is now repeated every 10 s.
 
-**Cost.** None.
+**Cost.** One listing of a folder every 10 s.
 
-**Test.** `TestADamagedReplicaOfAStandbyThatIsGivenUpIsRemoved`, now a script in place of a seed.
+**Test.** `TestADamagedReplicaOfAStandbyThatIsGivenUpIsRemoved`, now a script in place of a seed, and `TestAnErasedFolderThatIsPutBackUnderARunningDaemonIsRemoved`.

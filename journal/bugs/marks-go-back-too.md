@@ -8,6 +8,7 @@ The tests then showed three siblings. A peer that was restored so stayed listed,
 **Cause.** The [marks](../marks.md) that would show the restore had gone back too, and were believed.
 
 **Fix.** A mark holds an imprint of its own file, which a copy cannot keep true. One that does not fit, or is missing, vouches for nothing: a host waits for all its peers, another replica has itself unlisted, and a ledger whose mark is a copy takes a census.
+The first fix still believed only a peer that had later writes of this node's own. Seeds 151, 393, 430 and 990 of the new random faults restored a host to when it was a peer, so now any later write unlists it.
 Waiting for both peers at every restart would also have closed it, and would have stopped writes whenever a daemon restarted while a peer was down.
 
 **Cost.** Two readings of the clock for each write of a mark. After `run_dir` has been restored, relabelled or full, a host's next daemon waits for a peer that is down, under an alarm.

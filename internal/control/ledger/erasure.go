@@ -46,13 +46,18 @@ func (s *State) Erasure(name, id string) (Erasure, bool) {
 	return empty, false
 }
 
+// keptErasedLayers bounds State.ErasedLayers. An older layer that comes back is left to collection.
+const keptErasedLayers = 4096
+
 // amend changes the erasure of a desktop, which exists for as long as it waits for someone.
 func (t *txn) amend(name, id string, change func(*Erasure)) {
 	e, existed := t.Erasure(name, id)
 	if !existed {
 		e.Since = t.now
 	}
-	change(&e)
+	if change(&e); t.Guarded() && e.Layer != page.Absent && !slices.Contains(t.ErasedLayers, e.Layer) {
+		t.ErasedLayers = keepLast(append(slices.Clip(t.ErasedLayers), e.Layer), keptErasedLayers)
+	}
 	e.Nodes = living(e.Nodes, t.LockedOut, &e.Lost)
 	e.Sites = living(e.Sites, func(site cluster.Site) bool { return t.LostSites[site] }, &e.Lost)
 	if len(e.Nodes)+len(e.Sites) > 0 {

@@ -61,6 +61,8 @@ type State struct {
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
+	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
+
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
 
 	speaks int // the version of this daemon

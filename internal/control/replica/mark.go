@@ -71,11 +71,11 @@ type Tenure struct {
 	Joined uint64
 }
 
-// refutedBy reports whether a peer's position is of a write that this node made, and has forgotten.
+// refutedBy reports whether a peer's position is of a write that this node made, and has forgotten. Without a mark, any later one may be.
 func (d *doubt) refutedBy(p store.Position) bool {
 	t := d.tenure
 	ours := p.Term == d.own || p.Term.Epoch == t.Term.Epoch && t.Term.Index <= p.Term.Index && p.Term.Index < t.Joined
-	return ours && p.Compare(d.last) > 0
+	return (ours || d.unmarked) && p.Compare(d.last) > 0
 }
 
 // checkMark follows the first opening of the store.
@@ -94,10 +94,10 @@ func (r *Replica) checkMark() {
 	switch {
 	case at.Compare(was.held) < 0 || r.stamp.Opened < was.opened:
 		r.wentBack("its files are older than they were")
-	case at.Term.Compare(last.Term) <= 0:
-		r.issued, r.doubt = was.issued, &doubt{last: last, own: was.issued.Term, unmarked: m.Copied()}
-	case m.Copied(): // or else a release that sets no marks has run since
+	case m.Copied():
 		r.doubt = &doubt{last: at, unmarked: true}
+	case at.Term.Compare(last.Term) <= 0: // or else a release that sets no marks has run since
+		r.issued, r.doubt = was.issued, &doubt{last: last, own: was.issued.Term}
 	}
 }
 
@@ -170,7 +170,7 @@ func (r *Replica) told(by cluster.Node, p store.Position) {
 		return
 	}
 	if d.told = append(d.told, by); d.refutedBy(p) {
-		r.wentBack(string(by) + " has later writes of this node's")
+		r.wentBack(string(by) + " has later writes")
 	}
 	r.cfg.Changed()
 }

@@ -2,6 +2,8 @@ package site
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"path"
 	"slices"
@@ -20,6 +22,7 @@ import (
 const (
 	retryProposal = 200 * time.Millisecond
 	retryRemoval  = time.Second
+	sweepEvery    = 10 * time.Second
 
 	// spillsSince is the version of the ledger from which no node can go back to a release that ignores spills.
 	spillsSince = 2
@@ -249,6 +252,7 @@ func (a *Agent) removeFolder(dir string) error {
 }
 
 // sweep removes the folders that the ledger gave up while this node was away, and sets aside the others that it does not want (D7).
+// It is repeated, since a restore may bring some back under a running daemon.
 func (a *Agent) sweep() {
 	var folders []string
 	var err error
@@ -256,7 +260,10 @@ func (a *Agent) sweep() {
 		if a.joined == 0 {
 			return
 		}
-		again := err != nil
+		if a.swept && !a.Current() {
+			folders = nil
+		}
+		again := err != nil && !errors.Is(err, fs.ErrNotExist)
 		a.swept = a.swept || !again
 		for _, folder := range folders {
 			name, id := SplitFolder(folder)
@@ -271,6 +278,8 @@ func (a *Agent) sweep() {
 		}
 		if again {
 			a.cfg.Loop.After(retryRemoval, a.sweep)
+		} else {
+			a.cfg.Loop.After(sweepEvery, a.sweep)
 		}
 	})
 }

@@ -97,6 +97,27 @@ func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 	return c.depot.Erase(layer, since)
 }
 
+// retryErasing is the wait for the site, or for other sites, before layers that have come back are tried again.
+const retryErasing = time.Second
+
+// eraseRestored erases the private layers that the node had as it started, and that the site has erased before.
+// A layer that comes later is left alone, since the same disk may be in the middle of another import.
+func (c *Maintainer) eraseRestored(ctx context.Context) {
+	left, _ := c.depot.Own() // collection reports a failure
+	for wait := retryErasing; len(left) > 0 && clock.Sleep(ctx, wait) == nil; {
+		if !c.Read(func(state *ledger.State) {
+			needed, unknown := c.needed(state)
+			left = slices.DeleteFunc(left, func(layer page.Hash) bool {
+				return unknown || needed[layer] || !slices.Contains(state.ErasedLayers, layer)
+			})
+		}) {
+			continue
+		}
+		left = slices.DeleteFunc(left, func(layer page.Hash) bool { return c.Erase(ctx, layer) == nil })
+		wait = min(2*wait, time.Minute)
+	}
+}
+
 // inUse reports whether the site is known to need the layer.
 func (c *Maintainer) inUse(layer page.Hash) (needed bool) {
 	c.Read(func(state *ledger.State) { needed = state.Needed()[layer] })

@@ -55,6 +55,7 @@ func (c *Maintainer) Run(ctx context.Context) error {
 	jobs.Go(func() { c.spread(ctx) })
 	jobs.Go(func() { c.rollOut(ctx) })
 	jobs.Go(func() { c.collect(ctx) })
+	jobs.Go(func() { c.eraseRestored(ctx) })
 	jobs.Go(func() {
 		for clock.Sleep(ctx, c.ScrubEvery/2+rand.N(c.ScrubEvery)) == nil { // so that nodes which started together scrub apart
 			c.scrub(ctx)

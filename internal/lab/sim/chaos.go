@@ -193,7 +193,7 @@ func (w *world) anyOrder() {
 func (w *world) backups() map[*node]*memfs.FS {
 	backups := map[*node]*memfs.FS{}
 	for _, n := range w.nodes {
-		backups[n] = n.backup()
+		backups[n], n.oldRAM = n.backup(), n.ram.Clone()
 	}
 	return backups
 }
@@ -210,6 +210,7 @@ func (w *world) strike(n *node, backups map[*node]*memfs.FS) *fault {
 		func() *fault { return n.slowDisk(300 * time.Millisecond) },
 		func() *fault { return n.slowDisk(5 * time.Second) },
 		func() *fault { return n.failSyncs(pick(w, 0.3, 1)) },
+		n.hangDisk,
 		func() *fault { return w.cut(n.String(), "", way) },
 		func() *fault { return w.cut(n.String(), pick(w, w.site(n.site)...).String(), way) },
 		func() *fault { return w.cut(string(n.site), string(w.anySite()), way) },
@@ -233,6 +234,9 @@ func (w *world) spoil(n *node, old *memfs.FS) *fault {
 		func() *fault { return n.crashOnto(memfs.New()) },
 		func() *fault { return n.damageStore(d) },
 		func() *fault { return n.putBack(old, pick(w, dataDir, desktopsDir, ledgerFile)) },
+		func() *fault { return n.putBackWithMarks(old, n.oldRAM) },
+		func() *fault { return n.putBackLive(pick(w, old, memfs.New())) },
+		func() *fault { return n.loseSectors(d) },
 		n.loseSpills,
 		func() *fault {
 			if n.rot(d, w.rand.IntN(len(blocks))) {

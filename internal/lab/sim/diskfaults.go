@@ -47,6 +47,18 @@ func (n *node) slowDisk(delay time.Duration) *fault {
 	return n.w.begin(fmt.Sprintf("syncs take %v on %s", delay, n), func() { n.diskDelay = 0 })
 }
 
+// hangDisk lets no sync of the node end, nor a read of any replica that it has open.
+func (n *node) hangDisk() *fault {
+	n.diskDelay = time.Hour
+	f := n.w.begin(fmt.Sprintf("the disk of %s hangs", n), func() { n.diskDelay = 0 }, n)
+	for _, d := range n.w.desktops {
+		if n.daemon != nil && n.daemon.agent.Replica(d.name) != nil {
+			f.undo = append(f.undo, n.daemon.agent.Replica(d.name).Reading())
+		}
+	}
+	return f
+}
+
 // backup returns the disk as a power cut would leave it now.
 func (n *node) backup() *memfs.FS {
 	old := n.fs.Clone()

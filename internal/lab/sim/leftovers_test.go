@@ -49,3 +49,13 @@ func TestASourceWhoseReplicaIsWipedInDoubtKeepsNoCheckpointOfThat(t *testing.T) 
 		}
 	})
 }
+
+func TestAnErasedFolderThatIsPutBackUnderARunningDaemonIsRemoved(t *testing.T) {
+	play(t, func(s stage) {
+		n := s.node("a/2")
+		old := n.backup()
+		s.d.remove()
+		s.rest()
+		n.putBackLive(old)
+	})
+}

@@ -98,3 +98,19 @@ func TestMarksThatAreOnlyCopiedRebootNobody(t *testing.T) {
 		s.neverRebooted()
 	})
 }
+
+func TestANewHostThatIsPutBackWithItsMarksToWhenItWasAPeerLosesNoWrite(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		n := s.node("a/2")
+		old, ram := n.backup(), n.ram.Clone()
+		s.goesOn()
+		require.NoError(s, s.wait(s.d.move("a/2")))
+		lose[replica.Append](s, from("a/2")) // so that the peers have nothing of its own term
+		s.runsOn("a/2", soon)
+		s.run(time.Second)
+		down := n.putBackWithMarks(old, ram)
+		s.net.taps, s.d.idle = nil, false
+		down.heal()
+	})
+}

@@ -24,6 +24,8 @@ type node struct {
 	fs   *memfs.FS
 	ram  *memfs.FS // files that die with the machine
 
+	oldRAM *memfs.FS // as of the last backups
+
 	roster *cluster.Roster // that its next daemon reads; nil for the whole world's
 
 	rate   float64 // of its clock

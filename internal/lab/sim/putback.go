@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"path"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
@@ -50,6 +52,24 @@ func (n *node) putBack(old *memfs.FS, part string) *fault {
 	return f
 }
 
+// putBackWithMarks is putBack for a restore that takes in the files in memory.
+func (n *node) putBackWithMarks(old, ram *memfs.FS) *fault {
+	f := n.putBack(old, dataDir)
+	n.w.logf("FAULT", "the marks go back too on %s", n)
+	n.ram = ram.Clone()
+	return f
+}
+
+// putBackLive puts the node's replicas back under its daemon.
+func (n *node) putBackLive(old *memfs.FS) *fault {
+	n.fs.SetHook(nil)
+	n.w.copyBack(n.fs, old, desktopsDir)
+	n.fs.SetHook(n.diskFault)
+	n.spoilCopies()
+	n.trouble.revocable = n.w.now + time.Second // by when it has noticed
+	return n.w.begin(fmt.Sprintf("the desktops are put back on %s as it runs", n), func() {}, n)
+}
+
 // loseSpills kills the daemon, and removes the writes that its disk has yet to take.
 func (n *node) loseSpills() *fault {
 	f := n.crashDaemon()
@@ -60,12 +80,18 @@ func (n *node) loseSpills() *fault {
 }
 
 // badSectors makes reads fail in the files that the node now has for a desktop.
-func (n *node) badSectors(d *desktop) {
+func (n *node) badSectors(d *desktop) *fault {
 	newest, _ := n.segment(d)
-	n.failDisk("sectors cannot be read", func(op memfs.Op, name string) error {
+	return n.failDisk("sectors cannot be read", func(op memfs.Op, name string) error {
 		if op == memfs.OpRead && strings.HasPrefix(name, path.Dir(newest)) && name <= newest {
 			return syscall.EIO
 		}
 		return nil
 	})
+}
+
+// loseSectors is badSectors as one of a site's disks that is lost.
+func (n *node) loseSectors(d *desktop) *fault {
+	n.w.spoiled[n.site] = n
+	return n.badSectors(d)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -199,7 +200,7 @@ func (w *world) litter() error {
 			}
 		}
 		slices.Sort(want)
-		if got, err := n.fs.List(path.Join(dataDir, "desktops")); err != nil || !slices.Equal(got, want) {
+		if got, err := n.fs.List(path.Join(dataDir, "desktops")); err != nil && !errors.Is(err, fs.ErrNotExist) || !slices.Equal(got, want) {
 			return errors.Join(err, fmt.Errorf("%s has the folders %v, and needs %v", n, got, want))
 		}
 	}

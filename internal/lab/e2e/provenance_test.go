@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestARestoredNodeErasesAPrivateLayerAgain(t *testing.T) {
+	w := onLoopback(t)
+	disk := baseImage(baseKey)
+	imported := secret(disk, 7)
+	w.must("desktop", "import", "alice", w.write("alice.raw", disk), "--on", "base", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	w.eventually(func(c *assert.CollectT) { assert.Equal(c, w.Nodes(north), w.having("", imported)) })
+	require.NoError(t, w.Snapshot("north/2"))
+	erased := func(c *assert.CollectT) { assert.Empty(c, w.having("", imported)) }
+	w.must("desktop", "delete", "alice", "--keep", "0")
+	w.eventually(erased)
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("events", "--subject", "alice"), "desktop.erased") })
+
+	w.hit(w.Rollback, "north/2")()
+	w.eventually(erased)
+}
