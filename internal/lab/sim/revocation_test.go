@@ -97,7 +97,7 @@ func TestASweepReachesADesktopThatHasLeft(t *testing.T) {
 		id := s.issueAtA()
 		s.revokeAll("b")
 		s.revokeAll("c", "a")
-		s.d.move("b")
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"}) // site c could not pass it on
 		s.runsOn("b", 2*soon)
 		s.run(soon)
 		cut.heal()
