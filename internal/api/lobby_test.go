@@ -3,11 +3,13 @@ package api
 import (
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +38,7 @@ func lobbyServer(t *testing.T, conns, calls *lobby) *httptest.Server {
 
 func TestStrangersMakeWayAndAUserIsBounded(t *testing.T) {
 	server := lobbyServer(t, newLobby(2, 2, 2), newLobby(3, 2, 9))
+	server.Client().Timeout = time.Minute
 	call := func(path string, size int) (code int, body io.Reader) {
 		response, err := server.Client().Post(server.URL+path, "", strings.NewReader(strings.Repeat("x", size)))
 		require.NoError(t, err)
@@ -47,7 +50,7 @@ func TestStrangersMakeWayAndAUserIsBounded(t *testing.T) {
 		call("/", 0)
 	}
 	_, err := io.ReadAll(oldest)
-	require.Error(t, err, "the oldest call of a stranger is reset")
+	require.False(t, err == nil || os.IsTimeout(err), "the oldest call of a stranger is reset: %v", err)
 
 	for _, want := range []int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable} {
 		code, _ := call("/user", 0)
@@ -68,4 +71,18 @@ func TestStrangersMakeWayAndAUserIsBounded(t *testing.T) {
 	require.NoError(t, idle[0].SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err = idle[0].Read(make([]byte, 1))
 	require.False(t, err == nil || os.IsTimeout(err), "the oldest connection of a stranger is closed: %v", err)
+}
+
+func TestAConnectionIsNotReadForLongWithoutAGoodToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() {
+			defer far.Close()
+			_, _ = far.Write(make([]byte, 8*strangersBytes))
+		}()
+		read, err := io.Copy(io.Discard, &seatedConn{Conn: near, seat: newLobby(1, 1, 1).enter("", func() {})})
+		require.ErrorContains(t, err, "no good token")
+		require.Less(t, read, int64(2*strangersBytes))
+	})
 }

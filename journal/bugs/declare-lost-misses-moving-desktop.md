@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestADesktopInDoubtStaysPausedWhileASiteIsSilent` moves the desktop while the sites answer. The second broken rule of spec/doubt.pml is this bug.
+**Test.** `TestADesktopInDoubtIsNotMissedBetweenTwoAnswers` moves the desktop between two sites' answers. The second broken rule of spec/doubt.pml is this bug.

@@ -10,4 +10,4 @@
 
 **Cost.** One more field in the answer to a search.
 
-**Test.** `TestASearchSaysWhenADesktopHasNoHost` in the simulation checks the answer. No test evicts a standby in that state.
+**Test.** `TestASearchSaysWhenADesktopHasNoHost` in the simulation, and `TestAStandbyIsNotGivenUpWhileItsDesktopHasNoHost` on real nodes.

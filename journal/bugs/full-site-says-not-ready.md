@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAFullDisk` in lab/e2e now requires the reason to name the lack of space. The ledger's reserve usually lets the move get as far as its layers, so that test seldom meets the new message.
+**Test.** `TestAFullDisk` in lab/e2e now requires the reason to name the lack of space. The ledger's reserve usually lets the move get as far as its layers, so that test seldom meets the new message. `TestANodeSaysWhatKeepsItFromTakingInADisk` in the simulation checks each reason.

@@ -10,4 +10,4 @@
 
 **Cost.** A lock and a small allocation for each call. A flood from very many addresses can still make a handshake need repeating.
 
-**Test.** `TestStrangersMakeWayAndAUserIsBounded`, `TestTheHolderThatHasMostGivesWay`. They test the new code, so the case itself is what was seen to fail before.
+**Test.** `TestStrangersMakeWayAndAUserIsBounded`, `TestTheHolderThatHasMostGivesWay` and `TestAConnectionIsNotReadForLongWithoutAGoodToken`, and on real nodes `TestANodeClosesTheOldestOfTooManyIdleConnectionsFromOneAddress`.

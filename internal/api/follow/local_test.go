@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,11 @@ func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {
 		}
 		require.NoError(t, client.Close())
 		require.Eventually(t, local.gone, time.Minute, time.Millisecond)
+		synctest.Test(t, func(t *testing.T) {
+			answered := make(chan struct{})
+			defer time.AfterFunc(time.Minute, func() { close(answered) }).Stop()
+			require.True(t, leaves(local, answered))
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
@@ -290,8 +291,20 @@ func TestASiteKeepsItsImagesOnEveryNodeOrSaysThatItCannot(t *testing.T) {
 	stayers := []cluster.Node{"north/1", "north/2", "north/3"}
 	wake := w.hit(w.KillDaemon, stayers...)
 	lose(stayers...)
+	for _, node := range stayers { // which keeps the node from fetching it
+		require.NoError(t, os.MkdirAll(w.layerFile(node, layer)+".partial/obstacle", 0o700))
+	}
 	wake()
 	w.whole()
+	w.eventually(func(c *assert.CollectT) {
+		answer, err := w.api.StartDrain(w.soon(), &apiv1.StartDrainRequest{Target: "north/4", Removing: true})
+		require.NoError(c, err)
+		require.False(t, answer.GetDrain().GetDone(), "it has the only copy")
+		assert.Regexp(c, "fewer than two of the nodes that stay.*gold", fmt.Sprint(answer.GetDrain().GetObstacles()))
+	})
+	for _, node := range stayers {
+		require.NoError(t, os.RemoveAll(w.layerFile(node, layer)+".partial"))
+	}
 	w.retire("north/4")
 	w.eventually(func(c *assert.CollectT) { assert.Subset(c, w.holders(layer), stayers) })
 

@@ -399,9 +399,11 @@ func TestAnOpenDiskAndAJoinTokenEndWithTheirCredential(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, credential.GetExpires().AsTime(), invited.GetExpires().AsTime())
 
+	late := time.AfterFunc(patience, func() { _, _ = disk.CloseRequest(), disk.CloseResponse() })
 	for err == nil {
 		_, err = disk.Receive()
 	}
+	require.True(t, late.Stop(), "the disk stayed open")
 	require.NotEqual(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
 	require.True(t, time.Now().After(credential.GetExpires().AsTime()))
 }

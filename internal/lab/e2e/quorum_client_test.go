@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -35,10 +37,19 @@ func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
 
 func TestAnEventThatNeedsNoQuorumOutlivesItsDaemon(t *testing.T) {
 	w := onLoopback(t)
-	others := w.hit(w.KillDaemon, w.others("north/1")...)
-	_, _, err := w.at("north/1").NewCredential(w.soon(), "ana", pki.Viewer, time.Hour)
+	listed, err := w.api.ListMembers(w.soon(), &apiv1.ListMembersRequest{})
 	require.NoError(t, err)
-	w.hit(w.KillDaemon, "north/1")()
+	members := listed.GetMembers()
+	signer := cluster.Node(members[slices.IndexFunc(members, (*apiv1.Member).GetSigner)].GetName()) // which records the event
+	others := w.hit(w.KillDaemon, w.others(signer)...)
+	w.eventually(func(c *assert.CollectT) { // or it might still lead, and keep the event in its log
+		status, err := w.at(signer).Status(w.soon(), &apiv1.StatusRequest{Site: string(signer.Site())})
+		require.NoError(c, err)
+		assert.Empty(c, status.GetSites()[0].GetLeader())
+	})
+	_, _, err = w.at(signer).NewCredential(w.soon(), "ana", pki.Viewer, time.Hour)
+	require.NoError(t, err)
+	w.hit(w.KillDaemon, signer)()
 	others()
 	w.whole()
 	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.must("events", "--action", "operator.issue"), "ana") })

@@ -122,6 +122,20 @@ func TestOneNodeWhoseDiskIsFilledByOthersCostsItsSiteNoStandby(t *testing.T) {
 }
 
 func TestASiteThatIsCutOffGivesUpStandbysMemoryAndKeepsTheirCheckpoints(t *testing.T) {
+	keepsItsCheckpoint(t, func(d *desktop) heal { return d.isolate(south) })
+}
+
+func TestAStandbyIsNotGivenUpWhileItsDesktopHasNoHost(t *testing.T) {
+	keepsItsCheckpoint(t, func(d *desktop) heal {
+		host := d.host()
+		revive := d.hit(d.KillDaemon, host)
+		d.alarm(north, string(host)+" is silent")
+		return revive
+	})
+}
+
+// keepsItsCheckpoint fills the disks under a standby during a fault that may make it the last copy.
+func keepsItsCheckpoint(t *testing.T, begin func(*desktop) heal) {
 	w := onSmallDisks(t, 3)
 	p := dense(40)
 	p.DiskWriteKiBS = 0
@@ -129,7 +143,7 @@ func TestASiteThatIsCutOffGivesUpStandbysMemoryAndKeepsTheirCheckpoints(t *testi
 	move(d, south)
 	move(d, north)
 	d.checkpointed(south, began)
-	reconnect := w.isolate(south)
+	end := begin(d)
 	w.crowd(keptFree/4, w.Nodes(south)...)
 	w.eventually(func(c *assert.CollectT) {
 		var logs string
@@ -144,5 +158,5 @@ func TestASiteThatIsCutOffGivesUpStandbysMemoryAndKeepsTheirCheckpoints(t *testi
 		require.NoError(t, err)
 		require.Len(t, kept.GetCheckpoints(), 1)
 	}
-	reconnect()
+	end()
 }

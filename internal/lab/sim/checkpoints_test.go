@@ -134,7 +134,7 @@ func TestAStandbyWhoseDiskShrinksKeepsItsNodesUpAndItsCheckpoint(t *testing.T) {
 func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
 	for name, at := range map[string]any{"before the pause": handoff.Prepared{}, "in the pause": handoff.Ready{}, "after the release": handoff.Release{}} {
 		t.Run(name, func(t *testing.T) {
-			play(t, func(s stage) {
+			playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, 2**plays, func(s stage) {
 				twin, purge := s.node("c/1").daemon, site.Purge{Sighting: s.d.record.Sighting()}
 				purge.Site, purge.Epoch = "c", purge.Epoch+1<<20
 				repeat := func() {
@@ -147,7 +147,7 @@ func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
 						s.run(100 * time.Millisecond)
 					}
 				}
-				if s.chance(0.5) || at == (handoff.Release{}) {
+				if s.chance(0.5) {
 					repeat()
 				}
 				s.stormy = true
