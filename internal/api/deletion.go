@@ -67,7 +67,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 		if err == nil {
 			err = s.change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
 		}
-		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" {
+		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" && !now.AssignedSinceRestore() { // a repeat changes nothing
 			err = s.assignUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: now.Name, User: now.User, Seen: revisionOf(now)})
 		}
 		d, err := s.describeAfter(q.GetName(), err)

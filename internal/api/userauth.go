@@ -127,7 +127,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone.
 func (s *server) checkToken(ctx context.Context, desktop string) (err error) {
-	s.Site.Do(func() { err = s.Site.Agent.State().CheckToken(s.self, desktop, callerOf(ctx).id, time.Now()) })
+	s.Site.Do(func() { err = s.Site.Agent.CheckToken(desktop, callerOf(ctx).id) })
 	if errors.Is(err, ledger.ErrUndecided) {
 		return nil
 	}

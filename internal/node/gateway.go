@@ -40,7 +40,7 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 	}
 	n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 		if err = gateway.ErrUnsure; n.site.Agent.Current() {
-			err = n.site.Agent.State().CheckToken(n.cfg.Name, desktop, id, time.Now())
+			err = n.site.Agent.CheckToken(desktop, id)
 		}
 	})
 	if errors.Is(err, ledger.ErrUndecided) {

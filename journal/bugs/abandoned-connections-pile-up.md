@@ -6,8 +6,8 @@
 
 **Cause.** Nothing watched a local client while its connection waited for the desktop.
 
-**Fix.** One that has gone is forgotten at once if it sent nothing. What it did send waits five minutes, as for any outage, and is then dropped with a message. Dropping that at once would lose a script's last write to a brief fault.
+**Fix.** One that has reset its connection is forgotten within a second, and one that has gone and sent nothing after five. What it did send waits five minutes, as for any outage, and is then dropped with a message. Dropping that at once would lose a script's last write to a brief fault.
 
 **Cost.** A request that was given up can still be played within those five minutes, as by any server's backlog.
 
-**Test.** `TestAConnectionWaitsOnlyWhileItIsWanted`.
+**Test.** `TestAConnectionWaitsOnlyWhileItIsWanted` and `TestARequestThatItsClientHasResetIsNotKept`.

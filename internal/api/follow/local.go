@@ -25,8 +25,7 @@ type armed interface {
 	// gone reports whether the client is known to have closed its socket, and not just its own half.
 	gone() bool
 
-	// unread reports whether the client may have sent something that is still in the socket.
-	unread() bool
+	socket() net.Conn
 }
 
 func arm(conn net.Conn) armed {
@@ -56,7 +55,7 @@ func (c armedTCP) rearm() { c.linger(0) }
 // gone relies on keep-alives, which the client's kernel answers with a reset about a minute after a close.
 func (c armedTCP) gone() bool { return hangup.Seen(c.Conn) }
 
-func (c armedTCP) unread() bool { return hangup.Unread(c.Conn) }
+func (c armedTCP) socket() net.Conn { return c.Conn }
 
 func (c armedTCP) complete() {
 	c.linger(-1)
@@ -141,7 +140,7 @@ func (c *armedUnix) complete() {
 
 func (c *armedUnix) gone() bool { return hangup.Seen(c.UnixConn) }
 
-func (c *armedUnix) unread() bool { return hangup.Unread(c.UnixConn) }
+func (c *armedUnix) socket() net.Conn { return c.UnixConn }
 
 // rearm has nothing to do: the client's next write fails.
 func (*armedUnix) rearm() {}

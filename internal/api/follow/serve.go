@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -70,35 +71,44 @@ func (s *Session) accept(ctx context.Context, listener net.Listener) (net.Conn, 
 	}
 }
 
-// whileWanted returns a context that ends once a local client which waits for the desktop has gone, and has sent nothing.
+// whileWanted returns a context that ends once a local client which waits for the desktop has reset its connection, or has gone and sent nothing.
 // What it did send is delivered if the desktop answers within the patience, so that no request is played long after it was given up.
-func whileWanted(ctx context.Context, local armed, every, patience time.Duration) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
+// A reset can be seen only once, so the caller must heed what stop returns even if the desktop has answered.
+func whileWanted(ctx context.Context, local armed, every, patience time.Duration) (_ context.Context, stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
+	var unwanted error
 	watching.Go(func() {
-		for began := time.Now(); clock.Sleep(ctx, every) == nil; {
-			switch {
+		defer cancel()
+		for began := time.Now(); unwanted == nil && clock.Sleep(ctx, every) == nil; {
+			switch waited := time.Since(began); {
 			case !local.gone():
-			case !local.unread():
-				cancel(net.ErrClosed)
-			case time.Since(began) >= patience:
-				cancel(errAbandoned)
+			case hangup.WasReset(local.socket()), !hangup.Unread(local.socket()) && waited >= 5*every: // one that only knocks still starts the guest
+				unwanted = net.ErrClosed
+			case waited >= patience:
+				unwanted = errAbandoned
 			}
 		}
 	})
-	return ctx, func() { cancel(nil); watching.Wait() }
+	return ctx, func() error { cancel(); watching.Wait(); return unwanted }
 }
 
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
 func (s *Session) join(ctx context.Context, local armed, service string) error {
-	wanted, stop := whileWanted(ctx, local, lookEvery, session.Timeout)
+	wanted, stop := whileWanted(ctx, local, wakeAfter, session.Timeout)
 	remote, err := s.Dial(wanted, service)
-	cause := context.Cause(wanted)
-	switch stop(); {
-	case err != nil && errors.Is(cause, net.ErrClosed):
+	if unwanted := stop(); unwanted != nil {
+		if port, ok := remote.(interface{ Reset() }); ok {
+			port.Reset()
+		} else if err == nil {
+			remote.Close()
+		}
+		err = unwanted
+	}
+	if errors.Is(err, net.ErrClosed) {
 		return nil
-	case err != nil:
-		return cmp.Or(cause, err)
+	} else if err != nil {
+		return err
 	}
 	return splice(ctx, local, remote)
 }

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"path/filepath"
@@ -72,14 +73,31 @@ func TestAConnectionWaitsOnlyWhileItIsWanted(t *testing.T) {
 				require.NoError(t, client.Close())
 			}
 			wanted, stop := whileWanted(t.Context(), arm(accepted), time.Millisecond, c.patience)
-			defer stop()
 			select {
 			case <-wanted.Done():
 			case <-time.After(map[bool]time.Duration{true: briefly, false: time.Minute}[c.want == nil]):
 			}
-			require.Equal(t, c.want, context.Cause(wanted))
+			require.Equal(t, c.want, stop())
 		})
 	}
+}
+
+func TestARequestThatItsClientHasResetIsNotKept(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	_, err = io.WriteString(client, "request")
+	require.NoError(t, errors.Join(err, client.SetLinger(0), client.Close()))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	wanted, stop := whileWanted(ctx, arm(accepted), time.Millisecond, time.Hour)
+	<-wanted.Done()
+	require.Equal(t, net.ErrClosed, stop())
 }
 
 func TestAllThatAClientWroteArrivesThoughItsAnswerCannot(t *testing.T) {

@@ -16,7 +16,7 @@ const MaxTokens = 8
 // The reasons for which a command about a user's token is refused.
 var (
 	ErrStranger      = errors.New("the token no longer opens this desktop")
-	ErrUndecided     = errors.New("the desktop may have left, and have been given the token since")
+	ErrUndecided     = errors.New("the desktop may have been given the token in an entry that this node lacks")
 	ErrOtherUser     = errors.New("belongs to another user")
 	ErrTooManyTokens = fmt.Errorf("already has %d live tokens: revoke one first", MaxTokens)
 )
@@ -95,6 +95,11 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 // Undecided reports whether a token that the record does not list may have been issued at the site that the desktop is leaving for.
 func (d *Desktop) Undecided(id pki.TokenID) bool {
 	return !id.IsOperator() && d.Attempt != nil && !d.Attempt.Inbound() && d.Standing(id) == Stranger
+}
+
+// AssignedSinceRestore reports whether an order has given the desktop its user since it was last deleted or restored.
+func (h *History) AssignedSinceRestore() bool {
+	return h.Marks[aspectUser].Revision > h.Marks[aspectDeletion].Revision
 }
 
 // SetUser gives a desktop to a user, or with an empty name to nobody. The tokens of the user before stop opening it.

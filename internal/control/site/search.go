@@ -84,7 +84,7 @@ func (a *Agent) locate(q Locate) Located {
 func (a *Agent) sought(q Locate) {
 	switch {
 	case !a.Current():
-	case a.locate(q).Final:
+	case a.locate(q).denies(q):
 		a.refresh(func(fresh bool) {
 			if fresh {
 				a.answer(q)
@@ -93,6 +93,11 @@ func (a *Agent) sought(q Locate) {
 	default:
 		a.answer(q)
 	}
+}
+
+// denies reports whether the answer ends a search with a no, which a ledger that lags must not give.
+func (l Located) denies(q Locate) bool {
+	return l.Final || l.Node != "" && !q.Token.IsOperator() && l.Standing == ledger.Stranger
 }
 
 func (a *Agent) answer(q Locate) {
@@ -124,7 +129,7 @@ func (a *Agent) Find(name string, done func(cluster.Node, error)) {
 func (a *Agent) Vouch(name string, token pki.TokenID, done func(Located, error)) {
 	query := Locate{Search: a.cfg.Rand.Uint64(), Seeker: a.cfg.Self.Node, Name: name, Token: token}
 	latest := a.locate(query)
-	if latest.Node != "" && a.Current() {
+	if latest.Node != "" && a.Current() && !latest.denies(query) {
 		done(latest, nil)
 		return
 	}

@@ -17,10 +17,12 @@ type tokenAges struct {
 	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue
 	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
 	pruneAt     int                        // the size of issuedAfter
+
+	strangerSince map[Locate]clock.Time // by a desktop's name and a token that it does not list
 }
 
 func newAges() tokenAges {
-	return tokenAges{issuedAfter: map[pki.TokenID]clock.Time{}, owedSince: map[uint64]clock.Time{}}
+	return tokenAges{issuedAfter: map[pki.TokenID]clock.Time{}, owedSince: map[uint64]clock.Time{}, strangerSince: map[Locate]clock.Time{}}
 }
 
 // freshness returns a time since which the node's ledger has missed nothing.

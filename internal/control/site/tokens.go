@@ -1,10 +1,12 @@
 package site
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // The messages by which a desktop gets its user's tokens from a site that was silent when it was assigned. Any node answers for its site.
@@ -21,6 +23,30 @@ type (
 		Tokens []ledger.Token
 	}
 )
+
+// maxStrangers bounds the tokens that are waiting for a verdict, or have had it.
+const maxStrangers = 4096
+
+// CheckToken is the ledger's, but calls a token a stranger's only once the ledger is newer than the first such finding.
+// Another node may have let it in, on an entry that this one has yet to get.
+func (a *Agent) CheckToken(name string, id pki.TokenID) error {
+	key, strangers := Locate{Name: name, Token: id}, a.tokenAges.strangerSince
+	err := a.ledger.CheckToken(a.cfg.Self.Node, name, id, a.cfg.Loop.Wall())
+	if !errors.Is(err, ledger.ErrStranger) {
+		delete(strangers, key)
+		return err
+	}
+	if _, known := strangers[key]; !known {
+		if len(strangers) >= maxStrangers {
+			clear(strangers)
+		}
+		strangers[key] = a.now()
+	}
+	if a.freshness() < strangers[key] {
+		return ledger.ErrUndecided
+	}
+	return err
+}
 
 func (a *Agent) askedForTokens(from cluster.Node, q AskTokens) {
 	if a.Current() {

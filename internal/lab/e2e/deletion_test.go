@@ -125,6 +125,21 @@ func TestDeletion(t *testing.T) {
 		w.must("desktop", "delete", name)
 		w.must("token", "revoke", user, "--id", id)
 		require.NotContains(w.t, w.must("desktop", "restore", name), "new token")
+		revision := func() string {
+			found, err := w.api.GetDesktop(w.soon(), &apiv1.GetDesktopRequest{Name: name})
+			require.NoError(w.t, err)
+			return strings.Fields(found.GetRevision())[1]
+		}
+		w.must("desktop", "delete", name)
+		found, err := w.api.GetDesktop(w.soon(), &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
+		require.NoError(w.t, err)
+		var revisions [2]string
+		for i := range revisions {
+			_, err := w.api.RestoreDesktop(w.soon(), &apiv1.RestoreDesktopRequest{Name: name, Seen: found.GetRevision()})
+			require.NoError(w.t, err)
+			revisions[i] = revision()
+		}
+		require.Equal(w.t, revisions[0], revisions[1], "a repeat changes nothing")
 		kept.must("desktop", "show", name)
 		ended.fails(refused, "desktop", "show", name)
 	})

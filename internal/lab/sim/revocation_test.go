@@ -125,3 +125,35 @@ func TestASourceInDoubtRefusesNoTokenThatWasIssuedAtTheDestination(t *testing.T)
 		require.Equal(s, ledger.Welcome, found.Standing)
 	})
 }
+
+func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
+	play(t, func(s stage) {
+		leader := s.leader("a")
+		s.tour(string(map[bool]cluster.Node{true: "a/2", false: "a/1"}[leader.name != "a/2"]))
+		s.rest()
+		host := s.d.owner
+		if s.leader("a") == host {
+			return // which never lags
+		}
+		s.stormy = true
+		lag := s.cut(string(host.name), "a", bothWays)
+		_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		issued, other := false, s.leader("a").daemon
+		other.post(func() {
+			other.agent.Propose(ledger.SetUser{Name: s.d.name, User: "ann", Tokens: []ledger.Token{{ID: id}}}, func(error) { issued = true })
+		})
+		s.until("the token is issued", soon, func() bool { return issued })
+		var found *site.Located
+		var verdict error
+		d := host.daemon
+		d.post(func() {
+			verdict = d.agent.CheckToken(s.d.name, id)
+			d.agent.Vouch(s.d.name, id, func(l site.Located, _ error) { found = &l })
+		})
+		s.run(300 * time.Millisecond)
+		lag.heal()
+		s.until("the search ends", 2*soon, func() bool { return found != nil })
+		require.ErrorIs(s, verdict, ledger.ErrUndecided)
+		require.Equal(s, ledger.Welcome, found.Standing)
+	})
+}

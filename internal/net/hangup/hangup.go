@@ -31,15 +31,24 @@ func Seen(conn net.Conn) (gone bool) {
 	return gone || err != nil // this end has closed it
 }
 
-// Unread reports whether input waits in a socket, or may.
+// Unread reports whether input waits in a socket.
 func Unread(conn net.Conn) bool {
-	waiting := 1
+	return query(conn, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }) > 0
+}
+
+// WasReset reports whether the other end has reset the connection before it ended its data. No later call or read is told so.
+func WasReset(conn net.Conn) bool {
+	return query(conn, func(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR) }) == int(unix.ECONNRESET)
+}
+
+// query returns zero for a connection that is closed, or is no socket.
+func query(conn net.Conn, ask func(fd int) (int, error)) (answer int) {
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a socket that has failed has none
+			_ = raw.Control(func(fd uintptr) { answer, _ = ask(int(fd)) })
 		}
 	}
-	return waiting > 0
+	return answer
 }
 
 // A TCP is a connection whose Read never takes a reset for the end of the data. Linux reports a reset only once, which may be to a Write.

@@ -75,13 +75,12 @@ func (f *feed) peek() (_ *event, open bool) {
 	return f.next, true
 }
 
-// unread reports whether the server has yet to read something that it was sent.
-func (f *feed) unread() bool {
-	var queued int
+// unread returns how much of the socket's buffer is taken by what the server has yet to read.
+func (f *feed) unread() (queued int) {
 	if raw, err := f.conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // nothing waits on a broken socket
 	}
-	return queued > 0
+	return queued
 }
 
 // A reader turns what the server sends into events.

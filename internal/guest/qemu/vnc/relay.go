@@ -75,7 +75,7 @@ func (r *Relay) Settle() {
 		for _, sym := range f.held {
 			f.send(key(sym, false))
 		}
-		for f.held = nil; f.unread() && time.Now().Before(deadline); {
+		for f.held = nil; f.unread() > 0 && time.Now().Before(deadline); {
 			time.Sleep(settleWithin / 100)
 		}
 	}

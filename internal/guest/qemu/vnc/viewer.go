@@ -20,6 +20,9 @@ const (
 	coldGap    = 50 * time.Millisecond
 	coldFor    = 300 * time.Millisecond
 
+	// maxUnread is well within a socket's buffer, so that no write waits for a server that has stopped reading.
+	maxUnread = 32 << 10
+
 	maxEncodings = 1024
 	maxHeld      = 10 // keys
 )
@@ -178,6 +181,9 @@ func (v *viewer) configure(message []byte) error {
 
 // forward passes a request or an event to the server, unless it is too soon.
 func (v *viewer) forward(f *feed, message []byte) bool {
+	if f.unread() > maxUnread {
+		return false
+	}
 	switch message[0] {
 	case updateRequest:
 		if v.Waiting = true; !f.asked {
