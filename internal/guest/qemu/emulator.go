@@ -31,6 +31,9 @@ const (
 	// endTimeout is how long a QEMU that has failed has to end, and so to say why.
 	endTimeout = time.Second
 
+	// exitTimeout is that for one which has hung up. A large one is slow to exit, and a power-off must not be taken for a crash.
+	exitTimeout = 15 * time.Second
+
 	maxComplaint = 2048
 )
 
@@ -121,10 +124,14 @@ func (e *emulator) configure(monitor net.Conn, arriving bool) (err error) {
 
 // explain returns QEMU's own reason in place of an error that came of its end.
 func (e *emulator) explain(err error) error {
+	wait := endTimeout
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		wait = exitTimeout
+	}
 	select {
 	case <-e.ended:
 		return e.outcome()
-	case <-time.After(endTimeout):
+	case <-time.After(wait):
 		return err
 	}
 }
