@@ -81,7 +81,9 @@ But the lab already has the fingerprint of every write. The new process now also
 That reads nothing more, since a page's 64-bit XXH3 is half of the 128-bit one that was already computed.
 With the comparison forced on at every cutover of some end-to-end tests, all 24 agreed. In three of them the two hashes had differed, so the old check would have skipped the disk.
 
-## Set-up is still paced
+## Set-up was paced
+
+[It no longer is.](bugs/boot-crowd-stalls-disks.md)
 
 I removed the lab's limit on set-up's moves, since nodes now queue a crowd themselves. On eight cores that broke no promise in `stampede.toml`, day-crowded, or the set-ups of `freeze.toml` and a smaller `rush-hour.toml`.
 But some eight-core machines are half as fast as those were, so I tried day-crowded's set-up, 156 moves at once and back, on fewer cores.

@@ -65,7 +65,7 @@ func (d *desktop) announce() {
 
 func (d *desktop) stateMiB() float64 { return d.Profile.MemoryMiB + d.Profile.OverlayMiB }
 
-// slots is the share of the machine that the desktop takes to boot, churn, move unshaped or read back.
+// slots is the share of the machine that the desktop takes to churn or read back.
 func (d *desktop) slots() int64 {
 	return min(max(1+int64(d.stateMiB()/mibPerSlot), leastSlots), mostSlots)
 }

@@ -86,7 +86,7 @@ func (r *run) prepare(ctx context.Context, phase *scenario.Phase) error {
 }
 
 // playMoves makes each request when it is due, whatever became of the others, and returns when all
-// have ended. Only set-up, with no link to hold it back and no figures to spoil, waits for the machine.
+// have ended.
 func (r *run) playMoves(ctx context.Context, phase *scenario.Phase, start clock.Time, requests []scenario.Request) {
 	var opened, ended atomic.Int64
 	defer r.showProgress(func() string {
@@ -98,18 +98,9 @@ func (r *run) playMoves(ctx context.Context, phase *scenario.Phase, start clock.
 		if r.sleepUntil(ctx, start.Add(request.At)) != nil {
 			return
 		}
-		var slots int64
-		if !phase.Shaped && !phase.Measured {
-			slots = r.byID[request.Desktop.ID].slots()
-			if r.slots.Acquire(ctx, slots) != nil {
-				return
-			}
-			request.At = r.now().Sub(start)
-		}
 		m := r.open(phase, start, request)
 		opened.Add(1)
 		wg.Go(func() {
-			defer r.slots.Release(slots)
 			defer ended.Add(1)
 			r.pursue(ctx, m)
 		})

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -86,7 +87,7 @@ func (r *run) play(ctx context.Context) error {
 	if err := r.nameImages(ctx); err != nil {
 		return err
 	}
-	if err := r.each(ctx, "booting", r.desktops, r.boot); err != nil {
+	if err := r.bootAll(ctx); err != nil {
 		return err
 	}
 	leave, err := r.seatUsers(ctx)
@@ -103,6 +104,15 @@ func (r *run) play(ctx context.Context) error {
 	}
 	r.awaitRepair(ctx)
 	return r.each(ctx, "reading back", r.desktops, r.readBack)
+}
+
+// bootAll creates every desktop at once, as an operator might. It is for the nodes to keep the running ones served meanwhile.
+func (r *run) bootAll(ctx context.Context) error {
+	var patience time.Duration
+	for _, d := range r.desktops {
+		patience += d.patience()
+	}
+	return r.together(ctx, "booting", r.desktops, func(ctx context.Context, d *desktop) error { return within(ctx, patience, d, r.boot) })
 }
 
 func (r *run) boot(ctx context.Context, d *desktop) error {
@@ -134,31 +144,42 @@ func (r *run) readBack(ctx context.Context, d *desktop) error {
 	return nil
 }
 
-// each does a job on many desktops, as many at once as the machine can take.
-func (r *run) each(ctx context.Context, what string, desktops []*desktop, job func(context.Context, *desktop) error) error {
+// A job is something that the lab does to one desktop.
+type job func(context.Context, *desktop) error
+
+// each does some of the lab's own work on many desktops, as many at once as the machine can take.
+func (r *run) each(ctx context.Context, what string, desktops []*desktop, do job) error {
+	return r.together(ctx, what, desktops, func(ctx context.Context, d *desktop) error {
+		if err := r.slots.Acquire(ctx, d.slots()); err != nil {
+			return err
+		}
+		defer r.slots.Release(d.slots())
+		return within(ctx, d.patience(), d, do)
+	})
+}
+
+func within(ctx context.Context, patience time.Duration, d *desktop, do job) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("gave up after %v", patience))
+	defer cancel()
+	return do(ctx, d)
+}
+
+// together does a job on many desktops at once.
+func (r *run) together(ctx context.Context, what string, desktops []*desktop, do job) error {
 	var done atomic.Int64
 	r.say("%s: %d desktops", what, len(desktops))
 	defer r.showProgress(func() string { return fmt.Sprintf("%s: %d of %d done", what, done.Load(), len(desktops)) })()
 	group, working := errgroup.WithContext(ctx)
 	for _, d := range desktops {
-		if r.slots.Acquire(working, d.slots()) != nil {
-			break
-		}
 		group.Go(func() error {
-			defer r.slots.Release(d.slots())
 			defer done.Add(1)
-			ctx, cancel := context.WithTimeoutCause(working, d.patience(), fmt.Errorf("gave up after %v", d.patience()))
-			defer cancel()
-			if err := job(ctx, d); err != nil {
+			if err := do(working, d); err != nil {
 				return fmt.Errorf("%s %s (%s): %w", what, d.Name, d.ID, err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
 // say prints a line of progress, and logs it.

@@ -21,6 +21,9 @@ In the last row, all the waits that the lab printed, 8 and 10, came as it read a
 
 **Cost.** A node boots at most five desktops a second. A write in a burst takes a timer and two locks.
 
-**Left as it was.** Reads are not paced, and reboots after a fault wait for no turn. The lab still paces its set-up, since its nodes share one machine's cores and each sees only its own load.
+**Left as it was.** Reads are not paced, and reboots after a fault wait for no turn.
+
+**The lab** no longer paces boots, or the moves of a set-up. On eight cores of their own, the review's scenario and the set-up of day-crowded.toml (164 boots, then 156 moves at once and back) each had no violation in one run.
+Fewer cores were not tried again. It still paces churn and reading back, which are its own work.
 
 **Test.** `internal/base/pace/burst_test.go`, which models the crowd.
