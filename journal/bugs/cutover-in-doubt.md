@@ -6,9 +6,15 @@
 
 **How it shows.** Two sites lose every path to each other between READY leaving and RELEASE arriving. The desktop stays paused and intact until a path heals, or an operator declares the site lost.
 
-**Why it cannot be fixed.** Some message is the last that the destination needs before it runs the desktop. A source that is cut off just after sending it sees the same whether it arrived or not.
-If the source resumes on a timeout, the desktop runs twice when it did arrive. If the destination needs one more answer, that answer is the last message, and the doubt is the same.
-The model shows the first: with "a timeout resumes the source" it finds two owners.
+**Why it cannot be fixed.** Take any protocol that never runs a desktop twice or from an old state, and in which a site that is cut off keeps running the desktops that it owns. Take a move of it that arrives.
+
+1. Let run k be that move with the source's site cut off for good once the first k messages between it and any other site have been delivered.
+2. In the first run the destination has heard nothing, and never runs the desktop. In the last it does. So for some k it does in run k+1 and not in run k.
+3. Message k+1 goes from the source's site to another, since one that comes to that site changes nothing outside it before the cut.
+4. The source's site sees the same in both runs. It may not resume in run k+1, so it does not in run k. In run k the desktop runs nowhere until the cut heals.
+
+The proof uses no clock, so clocks do not help. The source has paused by then, since the destination needs its last state.
+The model shows the same of this protocol: with "a timeout resumes the source" it finds two owners.
 
 | Way out | Against |
 |---|---|
@@ -16,6 +22,6 @@ The model shows the first: with "a timeout resumes the source" it finds two owne
 | The destination runs only under the source's lease until the verdict is in | The source could resume once that lease ended, but without what the desktop had done meanwhile. Or the destination waits for the verdict, and the doubt is there instead |
 | The source's copy runs, and is thrown away if the other did | Users would see two desktops, and lose one's writes |
 
-**What narrows it.** The window is one round trip of each move. A replica that hears RELEASE late polls at once, so the desktop runs soon after a path heals. The stop is listed as a stall, and `status` has an alarm while it lasts.
+**What narrows it.** The proof leaves one message's flight, which is RELEASE's. The window is a round trip, since a source that has READY cannot know that a cut has begun behind it. A replica that hears RELEASE late polls at once, so the desktop runs soon after a path heals. The stop is listed as a stall, and `status` has an alarm while it lasts.
 
 **Test.** `TestOpenACutoverInDoubtKeepsTheFreezeShort` in the simulation, which is expected to fail.
