@@ -20,3 +20,21 @@ func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
 		t.Run(c.name, c.in(review))
 	}
 }
+
+// The claims are C3, that no node gives up an entry which it knows to be committed, C5, that no node leaves a log that has a quorum,
+// and C6, that logs with one term have one origin.
+const fork = "fork.pml"
+
+func TestForcingALedgerIsSafe(t *testing.T) { holds(t, fork, "") }
+
+func TestForcingALedgerBesideAQuorumIsSafe(t *testing.T) { holds(t, fork, "STEADY=1") }
+
+func TestEachRuleOfAForkIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, fork, []counterexample{
+		{"a node follows a fork that lacks its entries", "", "3"},
+		{"a node that has a lease follows a fork", "STEADY=1", "5"},
+		{"a term does not say who forced it", "", "6"},
+		{"a fork that is in use follows a higher one from its index", "", "3"},
+		{"a fork that is in use defers to a lower one", "", "3"},
+	})
+}
