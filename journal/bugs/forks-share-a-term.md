@@ -6,7 +6,8 @@
 
 **Cause.** A forced log's term and first index depended only on where it forked, so Raft took the two snapshots for the same.
 
-**Fix.** Both also say which node forced it. A node whose fork has committed nothing follows a higher one, and otherwise the rule for forks stops one side.
+**Fix.** Both also say which node forced it. A node whose fork has committed nothing follows a higher one, or a lower one that has. Otherwise the rule for forks stops one side.
+At first it gave way only to a higher one, and random recoveries showed a node that was cut off for a moment having to be emptied.
 One node that forces twice from one index still makes one term. For that it must lose its power after sending the log and before storing it.
 
 `site recover` in a ledger of version 2 now also raises the revisions of desktops that may have lost writes, so that late orders and open disks end there too.

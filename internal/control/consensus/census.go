@@ -78,7 +78,7 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 		m.cfg.Log.Warn("a node sent a ledger that cannot be read", "node", from, "error", err)
 		return
 	}
-	if m.shuns(from, s.log.hard.GetTerm()) || outgrows(s.log.hard, m.Term()) {
+	if m.defersTo(s.log) || m.shuns(from, s.log.hard.GetTerm()) || outgrows(s.log.hard, m.Term()) {
 		delete(m.census.answers, from)
 		return
 	}

@@ -55,14 +55,34 @@ func (l *logImage) forkBy(rank int) fork {
 // outgrows reports whether a log has committed entries that a later fork, which has the given term, lacks.
 func outgrows(hard *pb.HardState, term uint64) bool {
 	own, other := forkOf(hard.GetTerm()), forkOf(term)
-	if start, _ := own.start(); other > own && other.lacks() == own.lacks() {
-		return hard.GetCommit() > start
+	if other.lacks() == own.lacks() {
+		return other > own && used(hard)
 	}
 	return other > own && hard.GetCommit() >= other.lacks()
 }
 
+// used reports whether a forced log has committed any entry of its own.
+func used(hard *pb.HardState) bool {
+	start, _ := forkOf(hard.GetTerm()).start()
+	return hard.GetCommit() > start
+}
+
+// defersTo takes a log that was forced from the same index as this member's, in a lower term, if only that one has been used.
+// The member may have promised something in it before, so it then takes a census. It reports whether it does.
+func (m *Member) defersTo(log *logImage) bool {
+	hard := m.log.hard()
+	if forkOf(log.hard.GetTerm()).lacks() != forkOf(hard.GetTerm()).lacks() || !outgrows(log.hard, hard.GetTerm()) || used(hard) {
+		return false
+	}
+	m.cfg.Log.Warn("the site has gone on with another forced ledger, which this node will follow")
+	m.log.replace(log, func() {})
+	m.cfg.Intact, m.raft, m.census = false, nil, &census{answers: map[cluster.Node]*Standing{}}
+	m.setLead(0)
+	return true
+}
+
 // A rivalry is a spell in which a member hears of a forced log that it must not follow.
-type rivalry struct{ began, latest clock.Time }
+type rivalry struct{ began, latest, offered clock.Time }
 
 // shuns reports whether a node's term is of a forced log that this member must not follow: one that lacks entries
 // which it has committed, or any while its own has a quorum. If that lasts, one of the two must stop.
@@ -76,7 +96,13 @@ func (m *Member) shuns(from cluster.Node, term uint64) bool {
 		r.began = now
 		m.cfg.Log.Warn("a node has a forced ledger that lacks what this one has recorded, and is not followed", "node", from)
 	}
+	sibling := forkOf(term).lacks() == forkOf(hard.GetTerm()).lacks()
+	if sibling && now.Sub(r.offered) > censusRefresh { // it may defer to this log
+		r.offered = now
+		m.cfg.Send(from, Reset{m.log.export().records(), true})
+	}
 	switch r.latest = now; {
+	case sibling && now.Sub(r.began) <= strandedAfter:
 	case m.leased.Add(-Lease) > r.began:
 		r.began = now
 		m.cfg.Send(from, Outlived{term})

@@ -102,7 +102,7 @@ func TestAForcedLogOvertakesOneThatIsBeingWritten(t *testing.T) {
 	a := g.start("a", memfs.New())
 	for i, state := range []string{"first", "second"} {
 		lead := uint64(i+1) * forcedLead
-		a.Receive("a", Reset{newLog(lead, lead, &pb.ConfState{Voters: []uint64{a.id}}, []byte(state)).records()})
+		a.Receive("a", Reset{Log: newLog(lead, lead, &pb.ConfState{Voters: []uint64{a.id}}, []byte(state)).records()})
 	}
 	g.run(time.Second)
 	require.Equal(t, []string{"second"}, a.entries)

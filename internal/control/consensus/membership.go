@@ -83,7 +83,10 @@ func (m *Member) change(kind pb.ConfChangeType, node cluster.Node) {
 }
 
 // Reset makes a node adopt a log that an operator has forced.
-type Reset struct{ Log [][]byte }
+type Reset struct {
+	Log   [][]byte
+	InUse bool `cbor:",omitempty"` // the sender has gone on with it, and offers it to a node in another fork from the same index
+}
 
 // Survey starts a census of the nodes that can be reached, for Survivors, Replay and Force.
 func (m *Member) Survey() {
@@ -157,12 +160,12 @@ func (m *Member) Force(snapshot []byte) {
 	index, term := log.forkBy(slices.Index(m.cfg.Nodes, m.cfg.Self)).start()
 	forced := newLog(index, term, conf, snapshot)
 	for _, node := range survivors {
-		m.cfg.Send(node, Reset{forced.records()})
+		m.cfg.Send(node, Reset{Log: forced.records()})
 	}
 }
 
 func (m *Member) reset(from cluster.Node, msg Reset) {
-	if log, err := parseLog(msg.Log); err == nil && log.hard.GetTerm() > m.Term() && !m.shuns(from, log.hard.GetTerm()) {
+	if log, err := parseLog(msg.Log); err == nil && !m.defersTo(log) && !msg.InUse && log.hard.GetTerm() > m.Term() && !m.shuns(from, log.hard.GetTerm()) {
 		m.cfg.Log.Warn("an operator has forced the ledger to go on without some of its voters")
 		m.admit(log)
 	}

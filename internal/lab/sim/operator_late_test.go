@@ -107,14 +107,9 @@ func TestTwoLedgersThatAreForcedFromOneIndexDoNotPassForOne(t *testing.T) {
 			s.recoverAt("a/2")
 			s.run(soon)
 
-			s.node(first).trouble.declaredLost = true // it may stop, and must not go on with a state of its own
 			away.heal()
-			s.run(3 * soon)
-			if n := s.node(first); n.serving() {
-				require.True(s, n.daemon.agent.Votes(third.name), "it has the voters of its own fork")
-			} else {
-				require.True(s, n.daemon.dead)
-			}
+			s.rest()
+			require.True(s, s.node(first).daemon.agent.Votes(third.name), "it has the voters of its own fork")
 		})
 	}
 }
