@@ -32,9 +32,11 @@ func (d *desktop) copyAhead(to cluster.Site) {
 		case !slices.Contains(rec.Standbys, to):
 			host.agent.Propose(ledger.Spread{Name: d.name, Site: to}, nil)
 		default:
-			if disk, err := read(r); err == nil {
+			disk, err := read(r)
+			tree := r.Store().Tree() // which lacks the writes that are only staged
+			if err == nil && !slices.ContainsFunc(disk, func(b store.Block) bool { return tree.Get(b.Number) != b.Hash }) {
 				c := host.agent.Moment(d.name, host.Wall())
-				c.Root = r.Store().Tree().Root()
+				c.Root = tree.Root()
 				for _, keeper := range d.w.roster.Nodes(to) {
 					host.send(keeper, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
 				}

@@ -50,6 +50,10 @@ func chaos(w *world) {
 		w.mixUpFolders(w.anySite())
 	}
 	w.finish()
+	if w.chance(0.25) {
+		w.calamity()
+		w.finish()
+	}
 }
 
 var names = []string{"ann", "bob", "cy"}

@@ -36,7 +36,7 @@ func (d *desktop) vanished() {
 	w, deletion := d.w, d.record.Deletion
 	deleted := deletion != nil || slices.ContainsFunc(w.orders, func(o *order) bool { return d.trashedBy(o) && !o.done }) // perhaps in this very entry
 	switch {
-	case w.ordered(ledger.Delete{Name: d.name}), deleted && w.ordered(ledger.Erase{Name: d.name}):
+	case d.givenUp, w.ordered(ledger.Delete{Name: d.name}), deleted && w.ordered(ledger.Erase{Name: d.name}):
 	case deletion == nil || wall(w.now).Before(deletion.Until):
 		w.failf("C3: %s is gone, and nobody erased it", d.name)
 	}

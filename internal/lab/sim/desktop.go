@@ -54,6 +54,9 @@ type desktop struct {
 	record  *ledger.Desktop // the newest of the site that owns it; nil until it is granted its name
 	index   uint64          // of record, in that site's log
 	deleted bool
+
+	atRisk  bool // an operator has accepted that it may lose writes
+	givenUp bool // or has discarded it
 }
 
 func (w *world) desktop(name, id string) *desktop {
@@ -83,7 +86,9 @@ func (d *desktop) running() *process {
 
 func (d *desktop) started(p *process) {
 	w := d.w
-	w.logf(p.node, "RUNS %v", p)
+	if w.logf(p.node, "RUNS %v", p); p.node.daemon != nil {
+		d.goesBack(p.node.daemon)
+	}
 	if p != d.last && d.running() != nil {
 		w.failf("C1: %v runs beside %v", p, d.last)
 	}
@@ -160,6 +165,9 @@ func (d *desktop) read(p *process, content []store.Block) {
 	if p != d.last || p.exited {
 		return // it will never act on the answer
 	}
+	if d.atRisk && d.reader != p {
+		d.disk, d.atRisk = historyOf(content), false
+	}
 	d.reader = p
 	for i, got := range content {
 		if p.writing(i) {
@@ -175,6 +183,9 @@ func (d *desktop) read(p *process, content []store.Block) {
 func (w *world) observe(by *daemon, rec *ledger.Desktop) {
 	w.traceRecord(by, rec)
 	d, index := w.byID[rec.Spec.ID], by.agent.State().Index
+	if d != nil {
+		d.goesBack(by)
+	}
 	if old := w.named(rec.Name); old != nil && rec.Epoch > old.record.Epoch {
 		// A snapshot can take a daemon past a deletion, to the name's next desktop.
 		if old == d && rec.Presence == ledger.Deleted || old != d && by.site == old.record.Site {

@@ -29,6 +29,14 @@ func newHistory() history {
 	return h
 }
 
+// historyOf is that of a disk which has gone back to the content.
+func historyOf(content []store.Block) (h history) {
+	for i, b := range content {
+		h = append(h, []*write{{block: i, content: b}})
+	}
+	return h
+}
+
 func (h history) clone() history {
 	c := slices.Clone(h)
 	for i := range c {

@@ -147,6 +147,19 @@ func TestOfTwoRecoveriesUnderFaultsOneBootsExactlyItsCheckpoint(t *testing.T) {
 	})
 }
 
+// To refuse would strand the last copy there.
+func TestADesktopThatIsRecoveredAtADrainedSiteIsMovedOn(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		d := newDisaster(s)
+		d.strike()
+		s.command("c", ledger.StartDrain{Node: ledger.WholeSite, To: []cluster.Site{"d"}})
+		d.recoverAt("c")
+		d.recovered()
+		s.runsOn("d", 2*soon)
+		d.end()
+	})
+}
+
 func TestACheckpointOutlivesAPowerCutAndItsKeeper(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		d := newDisaster(s)

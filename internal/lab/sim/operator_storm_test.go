@@ -7,37 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
-
-// recoverWithout does once, through any node, as an operator who has accepted a plan that goes on without one node and locks nobody out.
-// Its proposals may be of any age when they are applied.
-func (s stage) recoverWithout(missing *node) {
-	n := pick(s.world, s.site(missing.site)...)
-	if n == missing || !n.awake() {
-		return
-	}
-	agent := n.daemon.agent
-	n.daemon.post(func() {
-		agent.Survey(func(plan *site.Recovery, _ error) {
-			switch rec := agent.State().Desktop(s.d.name); {
-			case plan != nil && !plan.LockOut && slices.Equal(plan.Silent, []cluster.Node{missing.name}):
-				agent.Recover(plan)
-			case agent.Current() && rec.Recovering():
-				agent.Propose(ledger.Permit{Leaves: map[string]ledger.Leave{rec.Name: {Epoch: rec.Epoch, Without: []cluster.Node{missing.name}}}, Look: agent.Look()}, nil)
-			}
-		})
-	})
-}
-
-// hinder brings a short fault upon one of the nodes, or upon its site's link.
-func (s stage) hinder(nodes []*node) {
-	n := pick(s.world, nodes...)
-	f := pick(s.world, n.pause, n.pauseDaemon, n.crashDaemon, n.unplug,
-		func() *fault { return n.slowDisk(time.Second) },
-		func() *fault { return s.cut(string(n.site), "", bothWays) })()
-	s.after(s.between(0, soon), f.heal)
-}
 
 // A site loses power, perhaps in a move, and one machine stays off for any time. The operator repeats the command at random while other faults go on.
 // No disk is lost, so the world's checks allow no loss at all.

@@ -214,6 +214,9 @@ func (d *desktop) audit(n *node) error {
 		return errors.New("it is not open")
 	}
 	content, err := read(r)
+	if d.atRisk && err == nil && d.running() == nil {
+		d.disk, d.atRisk = historyOf(content), false
+	}
 	for i := 0; i < len(content) && err == nil; i++ {
 		err = d.disk.read(i, content[i])
 	}

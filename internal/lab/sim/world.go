@@ -61,6 +61,8 @@ type world struct {
 	// doubtful means that a script has given nodes cause to keep copies aside.
 	doubtful bool
 
+	loss loss
+
 	faults  []*fault
 	spoiled map[cluster.Site]*node // whose disk has lost something that is not yet repaired
 }

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A loss is the end of a site, and what the world needs to judge the desktops that go back because of it.
+type loss struct {
+	site    cluster.Site
+	moments map[page.Hash][]store.Block // the disks that desktops have had at a checkpoint or a pause
+	pauses  map[string]round            // the latest last delta of each desktop towards each site, by both names
+}
+
+func (w *world) noteMoment(p packet) bool {
+	l := &w.loss
+	if l.moments == nil {
+		l.moments, l.pauses = map[page.Hash][]store.Block{}, map[string]round{}
+	}
+	switch msg := p.msg.(type) {
+	case refresh:
+		l.moments[msg.checkpoint.Root] = msg.disk
+	case round:
+		if key := msg.name + string(p.from.Node.Site()); msg.epoch != 0 && msg.epoch >= l.pauses[key].epoch {
+			l.moments[msg.root], l.pauses[key] = msg.disk, msg
+		}
+	}
+	return false
+}
+
+// loseSite ends a site, perhaps in a cutover. Each other site is told in its own time, and any standby may be asked to recover a desktop.
+func (w *world) loseSite(lost cluster.Site) {
+	recoverable := map[*desktop]bool{}
+	w.inMove(lost, func() {
+		w.loss.site, w.doubtful = lost, true
+		w.writeOffNodes(w.site(lost)...)
+		for _, d := range w.desktops {
+			recoverable[d] = len(d.checkpointHolders()) > 0
+		}
+	})
+	operate := func() {
+		if n := pick(w, w.present()...); n.serving() {
+			w.late(n, ledger.LoseSilentSite{Site: lost, Look: n.daemon.agent.Look()})
+		}
+		for _, d := range w.desktops {
+			d.recover()
+		}
+	}
+	w.meanwhile(10*time.Second, w.present(), operate)
+	w.heal()
+	w.await(restWithin, func() error {
+		operate()
+		for _, n := range w.present() {
+			if !n.serving() || !n.daemon.agent.State().LostSites[lost] || n.daemon.agent.State().Settling() {
+				return fmt.Errorf("%s has not settled the loss of site %s", n, lost)
+			}
+		}
+		return nil
+	})
+	w.await(restWithin, func() error {
+		for _, d := range w.desktops {
+			if !d.exists() || d.record.Site != lost {
+				continue
+			}
+			if d.recover(); recoverable[d] || len(d.checkpointHolders()) > 0 || !d.discard() {
+				return fmt.Errorf("desktop %s is still lost; it had a checkpoint: %t", d.name, recoverable[d])
+			}
+		}
+		return nil
+	})
+	w.run(5 * time.Second) // for the last late order
+}
+
+func (d *desktop) checkpointHolders() []*node {
+	return slices.DeleteFunc(d.w.present(), func(n *node) bool {
+		if n.daemon == nil {
+			return true
+		}
+		_, kept := n.daemon.agent.Checkpoint(d.name, d.id)
+		return !kept
+	})
+}
+
+// sighted returns the latest that any site knows of the desktop, and the sites that have a standby of it.
+func (d *desktop) sighted() (latest ledger.Sighting, standbys []cluster.Site) {
+	for _, n := range d.w.present() {
+		if !n.serving() {
+			continue
+		}
+		rec := n.daemon.agent.State().Desktop(d.name)
+		if rec.Spec.ID == d.id && rec.Site == d.w.loss.site && rec.Epoch > latest.Epoch {
+			latest = rec.Sighting()
+		}
+		if rec.Spec.ID == d.id && rec.Presence == ledger.Away && len(rec.Replicas) > 0 && !slices.Contains(standbys, n.site) {
+			standbys = append(standbys, n.site)
+		}
+	}
+	return latest, standbys
+}
+
+// recover does as an operator who takes any checkpoint of a desktop that was seen at the lost site, whether or not it is still there.
+func (d *desktop) recover() {
+	w, holders := d.w, d.checkpointHolders()
+	latest, standbys := d.sighted()
+	if len(holders) == 0 || latest.Epoch == 0 || w.chance(0.5) {
+		return
+	}
+	n := pick(w, holders...)
+	agent := n.daemon.agent
+	n.daemon.post(func() {
+		c, _ := agent.Checkpoint(d.name, d.id)
+		agent.Propose(agent.Adoption(latest), func(err error) {
+			if err != nil {
+				return
+			}
+			agent.RollBack(d.name, d.id, c.Root, true, func(r ledger.Recover, err error) {
+				if r.Recovery.Standbys = standbys; err == nil {
+					w.late(n, r)
+				}
+			})
+		})
+	})
+}
+
+// discard gives up a lost desktop that has no checkpoint, and reports whether the last of it has gone.
+func (d *desktop) discard() bool {
+	w := d.w
+	latest, standbys := d.sighted()
+	if d.givenUp = true; len(standbys) > 0 {
+		w.late(pick(w, w.site(pick(w, standbys...))...), ledger.Recover{Sighting: latest, Recovery: ledger.Recovery{Discard: true, Standbys: standbys}})
+	}
+	d.deleted = !slices.ContainsFunc(w.present(), func(n *node) bool { return n.holds(d) })
+	return d.deleted
+}
+
+// goesBack lets a desktop that was at the lost site go on from exactly its checkpoint, or from the pause in which it left for there.
+func (d *desktop) goesBack(at *daemon) {
+	l, rec := &d.w.loss, at.agent.State().Desktop(d.name)
+	if l.site == "" || rec.Spec.ID != d.id || rec.Presence != ledger.Resident || rec.Site == l.site || !d.exists() || d.record.Site != l.site && (d.last == nil || d.last.node.site != l.site) {
+		return
+	}
+	switch latest := max(d.epoch, d.record.Epoch); {
+	case rec.Revival.Epoch > latest:
+		d.disk = historyOf(l.moments[rec.Revival.Root])
+	case rec.Attempt == nil && rec.Outranks > latest:
+		pause := l.pauses[d.name+string(rec.Site)]
+		d.disk, d.memory, d.epoch = historyOf(pause.disk), pause.memory, 0
+	default:
+		return
+	}
+	d.w.logf("world", "%s goes back", d.name)
+	d.last, d.record, d.index = nil, rec, at.agent.State().Index
+}
