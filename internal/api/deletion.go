@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		}
 		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion)}, nil
 	})
-	if trash.For == 0 && erasedSince(q, err) {
+	if trash.For == 0 && s.erasedSince(ctx, q, err) {
 		waiting, err := s.erasureOf(ctx, trash.Name)
 		return &apiv1.DeleteDesktopResponse{Waiting: waiting}, err
 	}
@@ -84,7 +85,7 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 		waiting, err := s.erase(ctx, q, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
 		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
 	})
-	if erasedSince(q, err) {
+	if s.erasedSince(ctx, q, err) {
 		waiting, err := s.erasureOf(ctx, q.GetName())
 		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
 	}
@@ -92,7 +93,14 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 }
 
 // erasedSince reports whether an order has failed because the desktop that its sender saw has been erased, as by a try whose answer was lost.
-func erasedSince(q client.Order, err error) bool {
+// If the name has another desktop by now, only a repeat is taken so. A first try is late, and its sender must hear that the new one is untouched.
+func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err error) bool {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(client.RepeatHeader) != "" && client.Overtaken(coded(err)) {
+		id, _, _ := seenDesktop(q)
+		now, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true})
+		r, _ := parseRevision(now.GetRevision())
+		return err == nil && id != "" && r != nil && !slices.Contains(slices.Collect(maps.Keys(r.counts)), id)
+	}
 	return q.GetSeen() != "" && errors.Is(err, site.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
 }
 

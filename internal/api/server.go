@@ -114,8 +114,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), resolve.System.Dial)}
 	defer s.peers.Close()
 	s.recordNotes()
+	keys := s.newKeying(ctx)
+	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
-	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(tunnel.Handler(handler)))))
+	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler))))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends
 	web := &http.Server{

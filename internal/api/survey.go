@@ -51,7 +51,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		alarm("%s cannot write to its disk: %v", s.self, err)
 	}
 	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
-	status.Alarms = append(status.Alarms, s.asideAlarms()...)
+	status.Alarms, status.Protocol = append(status.Alarms, s.asideAlarms()...), uint32(state.Version)
 	for _, node := range s.Roster.Nodes(state.Site) {
 		n, load := state.Nodes[node], state.Load(node)
 		status.Nodes = append(status.Nodes, &apiv1.Node{

@@ -8,6 +8,6 @@
 
 **Fix.** The admin's credential signs the loss, and the signature goes with the news. Without it nobody's word counts. A repeat of the command through a site that has recorded the loss is no longer refused. [signed-losses.md](../signed-losses.md) has the options.
 
-**Cost.** Credentials from earlier releases have no key, and the old rule applies until the last such admin's has ended. A signature stays good after its credential is revoked.
+**Cost.** Credentials from earlier releases have no key until they are [used](old-admins-cannot-sign.md), and the old rule applies until then. A signature stays good after its credential is revoked.
 
 **Test.** `TestASignedLossReachesEverySiteWhoeverDeniesIt` and `TestNoNodesWordLosesASiteWithoutAnAdminsSignature` in the simulation.

@@ -462,8 +462,10 @@ type Site struct {
 	RebootedDesktops uint32 `protobuf:"varint,43,opt,name=rebooted_desktops,json=rebootedDesktops,proto3" json:"rebooted_desktops,omitempty"`
 	// Desktops that should run, and have no host that is up.
 	UnreachableDesktops uint32 `protobuf:"varint,44,opt,name=unreachable_desktops,json=unreachableDesktops,proto3" json:"unreachable_desktops,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The protocol version of its ledger, or 0 from a release that speaks at most 2.
+	Protocol      uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -597,6 +599,13 @@ func (x *Site) GetRebootedDesktops() uint32 {
 func (x *Site) GetUnreachableDesktops() uint32 {
 	if x != nil {
 		return x.UnreachableDesktops
+	}
+	return 0
+}
+
+func (x *Site) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
 	}
 	return 0
 }
@@ -13489,7 +13498,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x80\x04\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9c\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -13505,7 +13514,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x02in\x18) \x01(\v2\x16.driftdesk.v1.LinkLoadR\x02in\x12$\n" +
 	"\x0ecopy_ahead_off\x18* \x01(\bR\fcopyAheadOff\x12+\n" +
 	"\x11rebooted_desktops\x18+ \x01(\rR\x10rebootedDesktops\x121\n" +
-	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\"\xe1\x01\n" +
+	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
+	"\bprotocol\x18< \x01(\rR\bprotocol\"\xe1\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +

@@ -143,10 +143,14 @@ func detail[Detail any](err error) (found Detail, ok bool) {
 // NewID returns a random ID for a request, by which the cluster knows its repeats.
 func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 
+// RepeatHeader marks a call of which an earlier try has failed, and may have taken effect.
+const RepeatHeader = "Driftdesk-Repeat"
+
 func (c *Client) repeatUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		err = c.repeat(ctx, func(func()) error {
 			response, err = next(ctx, request)
+			request.Header().Set(RepeatHeader, "1")
 			return err
 		})
 		return response, err

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
@@ -24,6 +26,13 @@ func TestTheRepeatOfAnErasureSucceeds(t *testing.T) {
 	_, err := w.api.EraseDesktop(w.soon(), &apiv1.EraseDesktopRequest{Name: "alice", Seen: end.GetSeen()})
 	require.NoError(t, err)
 	require.Contains(t, w.fails(refused, "desktop", "erase", "alice"), "does not exist")
+
+	next := w.idle("alice")
+	ctx, call := connect.NewClientContext(w.soon())
+	call.RequestHeader().Set(client.RepeatHeader, "1")
+	_, err = w.api.DeleteDesktop(ctx, end)
+	require.NoError(t, err, "the name has been used again")
+	require.Nil(t, next.show().GetDeletion())
 }
 
 // stranded returns a desktop that has left a checkpoint at north, which shares no block with the image, for south.

@@ -89,7 +89,9 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 	alice.checkpointed(west, written)
 
 	w.hit(w.Rollback, w.Nodes(north)...)()
-	w.whole()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout, "running")
+	})
 	w.must("move", "alice", string(west))
 	w.alarm(west, "has set aside copies of disks that may be later.*alice")
 }

@@ -50,7 +50,13 @@ func TestAnUpgradeFromTheLastReleaseRebootsNoDesktop(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, 3, strings.Count(w.must("events", "--action", "site.upgraded"), fmt.Sprint("to protocol version ", wan.Version)))
 	})
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.must("events", "--action", "operator.keyed", "--client", filepath.Join(w.dir, earlierAdmin)), "can now sign")
+	})
 }
+
+// earlierAdmin is the client file of an admin whom the old binary has given a credential.
+const earlierAdmin = "ada.toml"
 
 // upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
 func upgrade(t *testing.T, from string) *world {
@@ -67,6 +73,7 @@ func upgrade(t *testing.T, from string) *world {
 	move(desktops[2], south)
 	move(desktops[3], west)
 	disk := w.idle("bob").open(baseImage(baseKey))
+	w.must("operator", "issue", "ada", "--role", "admin", "--out", filepath.Join(w.dir, earlierAdmin))
 	w.give("ann", "anns", south)
 	user, _ := w.issue("ann", desk)
 	conn := user.connect("anns", "--follow=false").dial()

@@ -28,7 +28,7 @@ type Credential struct {
 	Operator string
 	Role     pki.Role
 	Expires  time.Time
-	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it
+	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it and it has not been used since
 }
 
 // A View is what a set of entries means. It is not changed once made.

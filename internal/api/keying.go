@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
+)
+
+// keyEvery is how often a node tries to have one credential's key listed.
+const keyEvery = 5 * time.Second
+
+// keying has the roster list the key of each admin's credential from an earlier release, as that is used, so that it can sign the loss of a site (N3).
+type keying struct {
+	*server
+	begin func(caller)
+	close func()
+	tried memo[pki.TokenID, bool]
+}
+
+func (s *server) newKeying(ctx context.Context) *keying {
+	ctx, cancel := context.WithCancel(ctx)
+	k := &keying{server: s}
+	var tries sync.WaitGroup
+	k.begin = func(c caller) { tries.Go(func() { k.try(context.WithValue(ctx, callerKey{}, c)) }) }
+	k.close = func() {
+		cancel()
+		tries.Wait()
+	}
+	return k
+}
+
+// watching makes no call wait.
+func (k *keying) watching(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := callerOf(r.Context()); c.Role == pki.Admin && (len(c.via) == 0 || c.sign) && k.Members.View().LacksKey(c.Operator) {
+			if _, lately := k.tried.get(c.id); !lately {
+				k.tried.put(c.id, true, keyEvery)
+				c.via, c.fetch = nil, false
+				k.begin(c)
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// try lists the key here, or shows the token to a signer, which then tries itself.
+func (k *keying) try(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*keyEvery)
+	defer cancel()
+	c := callerOf(ctx)
+	_, err := atSigner(ctx, k.server, "", peer.ListCredentials, new(apiv1.ListCredentialsRequest), func(signer roster.Signer) (answer *apiv1.ListCredentialsResponse, err error) {
+		if !k.lossesCanBeSigned(ctx) {
+			return answer, nil
+		}
+		listed, err := signer.ListKey(c.Operator)
+		if listed {
+			k.note(ctx, "operator.keyed", c.Name, "credential "+string(c.id.Credential())+" can now sign the loss of a site")
+		}
+		return answer, err
+	})
+	if err != nil {
+		k.Log.Debug("cannot list the key of an admin's credential yet", "operator", c.Name, "error", err)
+	}
+}
+
+// lossesCanBeSigned reports whether every ledger keeps signatures, and every earlier loss has one or needs none.
+// Once all admins have keys no site believes a loss without one, so a lost site that came back would run on.
+func (s *server) lossesCanBeSigned(ctx context.Context) bool {
+	unsigned := false
+	err := s.read(func(state *ledger.State) {
+		unsigned = slices.ContainsFunc(state.Lost(), func(site cluster.Site) bool {
+			return state.LossProofs[site] == cluster.Proof{} && !s.Roster.Emptied(site)
+		})
+	})
+	if err != nil || unsigned {
+		return false
+	}
+	for _, r := range gather(ctx, s.sites(), answerWithin, s.statusOf) {
+		if r.value.GetProtocol() < ledger.GuardedSince {
+			return false
+		}
+	}
+	return true
+}
