@@ -148,7 +148,7 @@ func (d *desktop) goesBack(at *daemon) {
 	switch latest := max(d.epoch, d.record.Epoch); {
 	case rec.Revival.Epoch > latest:
 		d.disk = historyOf(l.moments[rec.Revival.Root])
-	case rec.Attempt == nil && rec.Outranks > latest:
+	case rec.Attempt == nil && rec.Outranks > latest && latest > rec.Epoch:
 		pause := l.pauses[d.name+string(rec.Site)]
 		d.disk, d.memory, d.epoch = historyOf(pause.disk), pause.memory, 0
 	default:
