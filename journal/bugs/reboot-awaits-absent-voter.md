@@ -15,6 +15,10 @@ In one history A's disk is current. In the other, A and C committed an entry whi
 | A mark beside the keys | A restored machine has old keys too, and each commit would sync two volumes |
 | Trust a whole log after a reboot | It loses entries in silence in the second history |
 | Take the vote from a node that has been silent for `failover_after` | It frees this case once C has been down for that long, but no power cut. And the site would then stop where it now goes on: A dies, and C comes back from a mere partition |
+| Trust a log whose [imprint](../marks.md) shows no restore | Safe against restored files, but a snapshot of the volume or of a virtual machine keeps the imprint |
+
+[spec/absent.pml](../../spec/absent.pml) gives a counterexample for each rule that goes on with two copies, down to two that are equal and show no restore.
+It was also tried in code: a voter with a log went on after 2 s with a majority's answers. This test then passed, and `TestALedgerThatIsPutBackDoesNotVoteBeforeItHasCaughtUp` failed at every seed.
 
 A site of four or more gives a dead voter's place to another node, after which a reboot costs nothing.
 

@@ -16,4 +16,4 @@ A snapshot of a whole disk keeps all that, but not the time. So the alarm is als
 Nor can every such boot be told from a sound one. Let node C stop, let A and B be snapshotted in that moment, write on, cut the power, and restore both. All three disks now hold just what a power cut at that moment would have left.
 So only an alarm after every power cut would cover it, and that would tell an operator nothing. It gives the event `disk.trusted`.
 
-**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`. `TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags` plays that history, and is expected to fail.
+**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`, and `TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored` on real nodes. `TestWritesOutliveTwoDisksThatArePutBackWhileTheThirdLags` plays that history, and is expected to fail.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,4 +22,21 @@ func TestARestoredNodeErasesAPrivateLayerAgain(t *testing.T) {
 
 	w.hit(w.Rollback, "north/2")()
 	w.eventually(erased)
+}
+
+func TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice").open(baseImage(baseKey)).scribble()
+	restored := w.Nodes(north)[:2]
+	for _, node := range restored {
+		w.eventually(func(c *assert.CollectT) {
+			labels, _ := filepath.Glob(filepath.Join(w.nodes[node].DataDir, "desktops", "alice.*", "label")) // which follows the imprint
+			assert.NotEmpty(c, labels)
+		})
+		require.NoError(t, w.Snapshot(node))
+	}
+	third := w.hit(w.Kill, "north/3")
+	w.hit(w.Rollback, restored...)()
+	third()
+	w.alarm(north, "may lack acknowledged writes.*alice")
 }
