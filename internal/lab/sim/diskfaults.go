@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
@@ -78,7 +79,7 @@ func (n *node) crashOnto(disk *memfs.FS) *fault {
 func (n *node) segment(d *desktop) (name string, content []byte) {
 	dir := path.Join(desktopsDir, d.name+"."+d.id, "disk")
 	files, _ := n.fs.List(dir)
-	if len(files) == 0 {
+	if files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".seg" }); len(files) == 0 {
 		return "", nil
 	}
 	name = path.Join(dir, files[len(files)-1])

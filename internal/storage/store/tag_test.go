@@ -1,0 +1,61 @@
+package store
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+)
+
+func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
+	const dir, pages = "desktop/disk", 24
+	open := func(fs vfs.FS) (*Store, error) {
+		if err := CheckTag(fs, dir); err != nil {
+			return nil, err
+		}
+		return Open(fs, dir, pages)
+	}
+	worked := func(seed uint64) (*memfs.FS, page.Hash) {
+		fs, random := memfs.New(), rand.New(rand.NewPCG(seed, 0))
+		s, err := open(fs)
+		require.NoError(t, err)
+		s.sizes = sizes{minSegment: 600, maxSegment: 600, step: 1 << 20}
+		for range 10 + random.IntN(40) {
+			content := make([]byte, page.Size)
+			content[0], content[1] = byte(random.Uint32()), 1
+			require.NoError(t, s.Append([]Block{Pack(page.Number(random.IntN(pages)), page.Sum(content), content)}, Stamp{}))
+			for more := true; more; {
+				more, err = s.Tidy()
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, s.Sync())
+		return fs, s.Tree().Root()
+	}
+	var whole int
+	for seed := range uint64(300) {
+		backup, old := worked(2 * seed)
+		fs, current := worked(2*seed + 1)
+		for _, folder := range []string{dir, filepath.Dir(dir)} {
+			names, err := backup.List(folder)
+			require.NoError(t, err)
+			for _, name := range names {
+				if content, err := vfs.ReadFile(backup, filepath.Join(folder, name)); err == nil {
+					require.NoError(t, vfs.WriteFile(fs, filepath.Join(folder, name), content))
+				}
+			}
+		}
+		if s, err := open(fs); err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+		} else {
+			require.Contains(t, []page.Hash{old, current}, s.Tree().Root(), "seed %d", seed)
+			whole++
+		}
+	}
+	require.NotZero(t, whole, "a backup that replaces every segment is only old")
+}
