@@ -112,12 +112,14 @@ func (d *disaster) end() {
 	}
 	d.passedOver = false
 	d.until("site c has set its checkpoint aside", soon, func() bool {
-		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) != 1 })
+		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) == 0 })
 	})
+	d.run(time.Second) // a node that was filled again meanwhile sets a second copy aside
 	for _, n := range d.site("c") {
-		folder := n.aside(d.d)[0]
-		require.Contains(d, folder, "@"+string(ledger.Later))
-		require.NoError(d, n.fs.RemoveAll(dataDir+"/aside/"+folder))
+		for _, folder := range n.aside(d.d) {
+			require.Contains(d, folder, "@"+string(ledger.Later))
+			require.NoError(d, n.fs.RemoveAll(dataDir+"/aside/"+folder))
+		}
 	}
 }
 
