@@ -85,7 +85,11 @@ func (t *trial) movesIn(span history.Span) []*request {
 // A new host that dies as it takes over is never seen to run, and the desktop then boots at its site.
 func (t *trial) strikesOwner(f history.Fault, s history.Stop) bool {
 	return f.Strikes(s.Left) || f.Strikes(s.Came) || s.Rebooted() && slices.ContainsFunc(t.movesIn(s.Span), func(r *request) bool {
-		return r.State == history.Arrived && r.To == history.Site(s.Came) && (f.Strikes(r.ToNode) || len(r.Replicas) > 0 && f.Strikes(r.Replicas[0]))
+		hosts := filter(s.Waiting, func(node string) bool { return history.Site(node) == r.To })
+		if len(r.Replicas) > 0 {
+			hosts = r.Replicas[:1]
+		}
+		return r.State == history.Arrived && r.To == history.Site(s.Came) && (f.Strikes(r.ToNode) || slices.ContainsFunc(hosts, f.Strikes))
 	})
 }
 

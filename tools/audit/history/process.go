@@ -16,6 +16,9 @@ type Stop struct {
 	Found           Instant // when the next run's process was first seen
 	Booted          bool    `json:",omitempty"` // that process was not started to take over another's memory
 
+	// Waiting has the nodes on which, as it began, a process was waiting to take over the memory.
+	Waiting []string `json:",omitempty"`
+
 	// Pages of the old process that are not zeros, those in which the new one differs, and those that have become zeros.
 	Filled, Changed, Zeroed int `json:",omitempty"`
 }

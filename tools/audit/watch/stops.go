@@ -22,6 +22,7 @@ type desktop struct {
 	seen      history.Instant // running
 	stoppedAt history.Instant // zero while it runs
 	command   uint32          // last's count of pauses and resumes at stoppedAt
+	waiting   []string        // as in a Stop
 	doubled   bool            // two are allowed to run
 }
 
@@ -64,7 +65,12 @@ func (d *desktop) stopped() {
 		return
 	}
 	if command := d.last.page().command.Load(); d.stoppedAt == 0 || command >= d.command+2 {
-		d.stoppedAt, d.command = history.Now(), command
+		d.stoppedAt, d.command, d.waiting = history.Now(), command, nil
+		for _, p := range d.processes {
+			if p.arriving && p.page().command.Load() == 0 && p.alive() {
+				d.waiting = append(d.waiting, p.node)
+			}
+		}
 	}
 }
 
@@ -96,6 +102,8 @@ func (d *desktop) openStop() history.Stop {
 	s := history.Stop{Span: history.Since(d.stoppedAt), AtMost: history.Since(d.seen), Desktop: d.Name, Left: d.last.node, WasEpoch: d.epoch}
 	if d.stoppedAt == 0 {
 		s.From = s.To
+	} else {
+		s.Waiting = d.waiting
 	}
 	return s
 }
