@@ -56,9 +56,7 @@ func TestADeadNodesDesktopBootsElsewhereInTime(t *testing.T) {
 }
 
 func TestARequestedMoveOutlivesEitherEnd(t *testing.T) {
-	sites := threeSites()
-	sites[1].Nodes = 4 // so that three are left for the cutover
-	w := newWorld(t, testbed.Options{Sites: sites, Loopback: true, FailoverAfter: failoverAfter})
+	w := impatient(t, 3)
 	for _, end := range []string{"source", "destination"} {
 		w.each(end, func(w *world) {
 			d := w.boot(newName(), light())

@@ -80,13 +80,21 @@ func TestRottenBlockIsFetchedFromAPeer(t *testing.T) {
 // rotOverwritten rots a block on the host, for which the peers have only a write that was never acknowledged.
 func (s stage) rotOverwritten() {
 	s.keepsWriting(soon)
+	s.until("every block has data that can rot", time.Minute, func() bool {
+		return !slices.ContainsFunc(s.d.disk, func(versions []*write) bool { return len(versions) > 1 || len(versions[0].content.Data) == 0 })
+	})
 	host := s.node("a/1")
 	full := host.fillDisk()
 	hasBlocks := func(p packet) bool { return len(p.msg.(replica.Append).Blocks) > 0 }
-	block := slices.Index(blocks, next[replica.Append](s, hasBlocks).Blocks[0].Number)
-	s.run(maxSync)
+	next[replica.Append](s, hasBlocks)
+	s.run(2*maxSync + s.think) // the first may be spilled, and so acknowledged
+	block := slices.IndexFunc(s.d.disk, func(versions []*write) bool { return len(versions) > 1 })
+	if !host.rot(s.d, block) { // the one that was spilled was to the same block
+		full.heal()
+		s.rotOverwritten()
+		return
+	}
 	crash := host.crashDaemon()
-	require.True(s, host.rot(s.d, block))
 	full.heal()
 	crash.heal()
 }

@@ -87,7 +87,7 @@ func TestDesktopThatMovedOnFromALostSiteAndWasErasedDoesNotComeBack(t *testing.T
 }
 
 func TestAttemptWhoseReplicasAreAllLostIsSettled(t *testing.T) {
-	playOn(t, config{sites: []int{3, 6}, failoverAfter: shortFailover}, *plays, func(s stage) {
+	playOn(t, config{sites: []int{3, 5}, failoverAfter: shortFailover}, *plays, func(s stage) {
 		s.stormy = true
 		s.d.move("b")
 		next[handoff.Ready](s)
