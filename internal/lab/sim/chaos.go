@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -270,7 +271,11 @@ func (n *node) repaired() bool {
 		if rec.Attempt != nil || rec.Presence == ledger.Resident && n.w.unreplicated(rec) != nil {
 			return false
 		}
-		if r := agent.Replica(name); r != nil {
+		r := agent.Replica(name)
+		if r == nil && slices.Contains(rec.Copies(), n.name) || r != nil && slices.Contains(n.orphans, r.Store()) {
+			return false // a loss that the ledger, or the node itself, has yet to hear of
+		}
+		if r != nil {
 			if _, err := r.Store().Get(blocks); err != nil {
 				return false
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 const (
@@ -24,7 +25,8 @@ type node struct {
 	fs   *memfs.FS
 	ram  *memfs.FS // files that die with the machine
 
-	oldRAM *memfs.FS // as of the last backups
+	oldRAM  *memfs.FS      // as of the last backups
+	orphans []*store.Store // whose files have been put back while they were open
 
 	roster *cluster.Roster // that its next daemon reads; nil for the whole world's
 

@@ -65,6 +65,11 @@ func (n *node) putBackLive(old *memfs.FS) *fault {
 	n.fs.SetHook(nil)
 	n.w.copyBack(n.fs, old, desktopsDir)
 	n.fs.SetHook(n.diskFault)
+	for _, d := range n.w.desktops {
+		if n.daemon != nil && n.daemon.agent.Replica(d.name) != nil {
+			n.orphans = append(n.orphans, n.daemon.agent.Replica(d.name).Store())
+		}
+	}
 	n.spoilCopies()
 	n.trouble.revocable = n.w.now + time.Second // by when it has noticed
 	return n.w.begin(fmt.Sprintf("the desktops are put back on %s as it runs", n), func() {}, n)
