@@ -76,9 +76,14 @@ func (t *txn) suspect() {
 
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
 // It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
+// A twin elsewhere is then as far on as the real one. So a desktop that has not booted since it came, and cannot have been restored, is not in question.
 func (t *txn) reviewUpgraded() {
 	t.suspect()
-	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) { d.Unproven, d.Held = max(d.Unproven, 2)-1, false })
+	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) {
+		if d.Unproven, d.Held = max(d.Unproven, 2)-1, false; d.Started && d.Floor.Term.Epoch < d.Epoch {
+			d.Unproven = 0
+		}
+	})
 	t.Directory.Review.Vouched = true
 	t.startNameSync()
 }
@@ -176,6 +181,8 @@ func (t *txn) weigh(seen Sighting) bool {
 		if d.Held || seen.Epoch > d.Sighting().Epoch { // or it is news that this ledger has sent since
 			t.outrank(seen)
 		}
+	case t.Directory.Review.Vouched && !t.Directory.Review.Old && d.Started && !seen.Deleted && seen.Epoch-d.Unproven > epochLead/2:
+		// the other was forced in an earlier version, and is the likelier twin
 	case d.Presence == Deleted && (!same || seen.Deleted):
 		t.compare(seen)
 	default:

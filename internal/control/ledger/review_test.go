@@ -161,17 +161,34 @@ func TestAForgottenDesktopIsLostUnlessSomeSiteHasSeenItSince(t *testing.T) {
 	require.Equal(t, []cluster.Site{"b", "c", "d"}, f.Desktop(gone.Name).Tell)
 }
 
+func (f fixture) upgradeAll() {
+	for node, n := range f.Nodes {
+		n.Version = GuardedSince
+		f.Nodes[node] = n
+	}
+	(&txn{State: f.State}).agree()
+}
+
+// Site d was restored or forced under the last release, and this one is upgraded first.
+func TestAnUpgradeDoesNotGiveUpTheRealDesktopForATwin(t *testing.T) {
+	for _, c := range []struct{ booted, twin cluster.Epoch }{{1, 2}, {1, 9}, {2, epochLead}} {
+		f, name := newReviewFixture(t)
+		f.Version = GuardedSince - 1
+		d := f.Desktops[name]
+		d.Epoch, d.Highest, d.Started, d.Floor.Term.Epoch = 2, 2, true, c.booted
+		f.upgradeAll()
+		f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: c.twin})
+		require.Equal(t, Resident, f.Desktop(name).Presence)
+	}
+}
+
 // The backup is from before the upgrade, and the desktop has booted from it in the epoch that its move took.
 func TestALedgerIsReviewedAsItIsUpgraded(t *testing.T) {
 	for site, presence := range map[cluster.Site]Presence{"a": Resident, "d": Away} {
 		f, name := newReviewFixture(t)
 		f.Version = GuardedSince - 1
 		f.do(Reboot{Name: name, Epoch: 1})
-		for node, n := range f.Nodes {
-			n.Version = GuardedSince
-			f.Nodes[node] = n
-		}
-		(&txn{State: f.State}).agree()
+		f.upgradeAll()
 		require.NoError(t, f.ErrIfHeld(f.Desktop(name)), "an upgrade waits for no other site")
 		require.True(t, f.Grants(f.nameOf(f.Site)))
 
