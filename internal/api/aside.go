@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -33,6 +34,18 @@ func (s *server) asideAlarms() []string {
 		}
 	}
 	return found.sentences()
+}
+
+// weighAside keeps a removal from being done while its node has such disks, since their alarm would go with it.
+func weighAside(state *ledger.State, node cluster.Node, drain *apiv1.Drain) {
+	switch aside := onlyAside(state, node); {
+	case node == ledger.WholeSite:
+		drain.Cautions = append(drain.Cautions, aside...)
+	case len(aside) > 0 && drain.GetRemoving():
+		if drain.Done, drain.Obstacles = false, aside; state.Nodes[node].Health != ledger.Up {
+			drain.Obstacles = append(drain.Obstacles, fmt.Sprintf("start %s for that, or give them up with 'driftdesk site declare-lost %[1]s'", node))
+		}
+	}
 }
 
 // onlyAside names the disks that are set aside on a node, or on any for the whole site, and on no node that would be left.

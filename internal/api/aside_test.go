@@ -34,4 +34,11 @@ func TestWhatLeavesNamesTheDisksThatOnlyItHasSetAside(t *testing.T) {
 	only := onlyAside(state, "a/1")
 	require.Len(t, only, 1)
 	require.Regexp(t, "^a/1 has set aside .*: bob$", only[0])
+
+	for _, health := range []ledger.Health{ledger.Up, ledger.Down, ledger.Gone} {
+		state.Nodes["a/1"] = ledger.Node{Health: health}
+		removal := &apiv1.Drain{Removing: true, Done: true}
+		weighAside(state, "a/1", removal)
+		require.False(t, removal.GetDone(), health)
+	}
 }

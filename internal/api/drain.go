@@ -191,12 +191,7 @@ func (s *server) describeDrain(state *ledger.State, node cluster.Node, steps []l
 		}
 	}
 	out.Done = out.GetDesktops()+out.GetReplicas()+out.GetStandbys() == 0 && !out.GetSeat()
-	switch aside := onlyAside(state, node); {
-	case len(aside) > 0 && order.Removing && state.Nodes[node].Health == ledger.Up: // its alarm would go with it
-		out.Done, out.Obstacles = false, aside
-	case order.Removing || node == ledger.WholeSite:
-		out.Cautions = append(out.Cautions, aside...)
-	}
+	weighAside(state, node, out)
 	for _, other := range s.Roster.Nodes(state.Site) {
 		if health := state.Nodes[other].Health; node != ledger.WholeSite && other != node && health != ledger.Up && health != ledger.Absent && health != ledger.Lost {
 			out.Cautions = append(out.Cautions, fmt.Sprintf("%s is not up, so stopping %s as well may cost the site its quorum, and desktops their disks", other, node))

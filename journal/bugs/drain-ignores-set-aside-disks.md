@@ -6,7 +6,7 @@
 
 **Cause.** None of them looked at those copies.
 
-**Fix.** A removal waits while its node is up and has a copy that no node which stays has. A site's drain, which also serves for upkeep, and the plan for a lost node name them.
+**Fix.** A removal waits while its node has a copy that no node which stays has. A site's drain, which also serves for upkeep, and the plan for a lost node name them.
 
 **Cost.** An operator must remove such a folder before `node remove` ends.
 
