@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -36,9 +35,9 @@ func (s *server) asideAlarms() []string {
 	return found.sentences()
 }
 
-// weighAside keeps a removal from being done while its node has such disks, since their alarm would go with it.
+// weighAside keeps a removal from being done while its node has disks set aside, since their alarm would go with it.
 func weighAside(state *ledger.State, node cluster.Node, drain *apiv1.Drain) {
-	switch aside := onlyAside(state, node); {
+	switch aside := asideOn(state, node); {
 	case node == ledger.WholeSite:
 		drain.Cautions = append(drain.Cautions, aside...)
 	case len(aside) > 0 && drain.GetRemoving():
@@ -48,17 +47,13 @@ func weighAside(state *ledger.State, node cluster.Node, drain *apiv1.Drain) {
 	}
 }
 
-// onlyAside names the disks that are set aside on a node, or on any for the whole site, and on no node that would be left.
-func onlyAside(state *ledger.State, leaving cluster.Node) []string {
+// asideOn names the disks that are set aside on a node, or on any for the whole site. Another node's copy is no substitute, since it may be older.
+func asideOn(state *ledger.State, leaving cluster.Node) []string {
 	found := findings{}
 	for node, copies := range state.Asides {
-		if state.LockedOut(node) || leaving != ledger.WholeSite && node != leaving {
-			continue
-		}
 		for _, c := range copies {
-			stays := func(n cluster.Node) bool { return n != leaving && !state.Removing(n) && !state.LockedOut(n) }
-			if leaving == ledger.WholeSite || !slices.ContainsFunc(state.KeepingAside(c.Name, c.ID), stays) {
-				found.add(fmt.Sprintf("%s has set aside disks of which no node that stays has a copy (save them with 'driftdesk node export', and remove their folders)", node), c.Name)
+			if !state.LockedOut(node) && (leaving == ledger.WholeSite || node == leaving) {
+				found.add(fmt.Sprintf("%s has set aside disks (save them with 'driftdesk node export', and remove their folders)", node), c.Name)
 			}
 		}
 	}

@@ -25,15 +25,15 @@ func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing
 	}
 }
 
-func TestWhatLeavesNamesTheDisksThatOnlyItHasSetAside(t *testing.T) {
+func TestWhatLeavesNamesTheDisksThatItHasSetAside(t *testing.T) {
 	state := ledger.NewState("a")
 	ann, bob := ledger.Aside{Name: "ann", ID: "1"}, ledger.Aside{Name: "bob", ID: "2"}
 	state.Asides = map[cluster.Node][]ledger.Aside{"a/1": {ann, bob}, "a/2": {ann}}
-	require.Len(t, onlyAside(state, ledger.WholeSite), 2)
-	require.Empty(t, onlyAside(state, "a/2"))
-	only := onlyAside(state, "a/1")
+	require.Len(t, asideOn(state, ledger.WholeSite), 2)
+	require.Empty(t, asideOn(state, "a/3"))
+	only := asideOn(state, "a/1")
 	require.Len(t, only, 1)
-	require.Regexp(t, "^a/1 has set aside .*: bob$", only[0])
+	require.Regexp(t, "^a/1 has set aside .*: ann.* bob$", only[0])
 
 	for _, health := range []ledger.Health{ledger.Up, ledger.Down, ledger.Gone} {
 		state.Nodes["a/1"] = ledger.Node{Health: health}

@@ -91,7 +91,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 		for _, d := range state.Desktops {
 			found.addLoss(stakes, state, d, loss{gone: []cluster.Node{node}, present: state.Live})
 		}
-		aside = onlyAside(state, node)
+		aside = asideOn(state, node)
 		for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return slices.Contains(e.Nodes, node) }) {
 			found.add(neverErased(node), e.Name)
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** None of them looked at those copies.
 
-**Fix.** A removal waits while its node has a copy that no node which stays has. A site's drain, which also serves for upkeep, and the plan for a lost node name them.
+**Fix.** A removal waits while its node has any such copy. At first another node's copy excused it, but that may be older or damaged. A site's drain, which also serves for upkeep, and the plan for a lost node name them.
 
 **Cost.** An operator must remove such a folder before `node remove` ends.
 
-**Test.** `TestWhatLeavesNamesTheDisksThatOnlyItHasSetAside`, `TestDisksAreSavedFromASiteThatHasLostEveryLedger`.
+**Test.** `TestWhatLeavesNamesTheDisksThatItHasSetAside`, `TestDisksAreSavedFromASiteThatHasLostEveryLedger`.

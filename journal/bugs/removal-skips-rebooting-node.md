@@ -10,4 +10,4 @@
 
 **Cost.** Such a node, if it is dead, must be declared lost first.
 
-**Test.** `TestWhatLeavesNamesTheDisksThatOnlyItHasSetAside`.
+**Test.** `TestWhatLeavesNamesTheDisksThatItHasSetAside`.
