@@ -71,7 +71,9 @@ func (n *node) putBackLive(old *memfs.FS) *fault {
 		}
 	}
 	n.spoilCopies()
-	n.trouble.revocable = n.w.now + time.Second // by when it has noticed
+	const noticed = time.Second // a desktop that arrives until then may meet a copy that is lost
+	n.trouble.revocable = n.w.now + noticed
+	n.w.after(noticed, n.afflict())
 	return n.w.begin(fmt.Sprintf("the desktops are put back on %s as it runs", n), func() {}, n)
 }
 
