@@ -119,7 +119,7 @@ typedef Attempt {
   unsigned sealed : 3;
   unsigned openAcks : 3;
   bit has;                   /* a replica reports OPEN to its ledger */
-  bit peerHas;               /* paired: the peer does */
+  bit unsure;               /* paired: one does, and does not know that the host has run */
   bit ceded;               /* paired, in the source's ledger: it will not close the attempt on the host's NO */
   bit abandon;               /* the source's host reports resuming to its ledger */
   unsigned noListed : 3;     /* NO, from a listed replica */
@@ -229,7 +229,7 @@ inline closeSource(a, asMoved) {
 /* What this clears is never read again, so clearing it only saves states. */
 inline verdict(a, v) {
   t[a].record = v; t[a].moved = (v == MOVED); t[a].stayed = (v == STAYED);
-  t[a].has = 0; t[a].peerHas = 0; t[a].noAny = 0; t[a].noMistaken = 0; t[a].noListed = t[a].noListed & (PEERS | PAIRED); t[a].sealed = 0;
+  t[a].has = 0; t[a].unsure = 0; t[a].noAny = 0; t[a].noMistaken = 0; t[a].noListed = t[a].noListed & (PEERS | PAIRED); t[a].sealed = 0;
   if
   :: v == MOVED -> t[a].opened = 0; t[a].barred = 0; t[a].open = 0; t[a].openAcks = 0
   :: v == STAYED && !INSIDE -> pos[0] = EMPTY; pos[1] = EMPTY; pos[2] = EMPTY; listed = VOTERS; dstLease = HELD
@@ -264,7 +264,7 @@ inline logOpen(a, r) {
            STEP(INSIDE && pending == a && t[a].abandon, verdict(a, STAYED)) \
   /* P2 */ STEP(PAIRED && pending == a && src == RELEASED && IN((BREAK == 37 -> t[a].noAny : t[a].noListed), 0) && (!t[a].ceded || BREAK == 36), \
                 closeSource(a, 0)) \
-  /* P3 */ STEP(PAIRED && pending == a && t[a].peerHas && !t[a].ceded && !PEER_FAULT, t[a].ceded = 1) \
+  /* P3 */ STEP(PAIRED && pending == a && t[a].unsure && !t[a].ceded && !PEER_FAULT, t[a].ceded = 1) \
   /* X5: the site is declared lost */ \
            STEP(pending == a && (siteDead || (SITE_LOSS && HASTY)) && !(onward && BREAK != 28), closeSource(a, 0)) \
            STEP(pending == a && siteDead && onward && BREAK != 28, closeSource(a, 1))
@@ -277,13 +277,15 @@ inline logOpen(a, r) {
   /* M6 */ AT(0, t[a].release && t[a].host == READY, \
                 t[a].host = ASKED; t[a].open = 1; t[a].opened = t[a].opened | (BREAK == 2)) \
            AT(0, t[a].host == ASKED && t[a].openAcks != 0, logOpen(a, 0); t[a].host = LOGGED) \
+  /* P1: a pair's host may give up on its own sync too, which goes on */ \
+           AT(0, PAIRED && t[a].host == ASKED && t[a].openAcks != 0 && IS_OPEN(a), logOpen(a, 0); sayNo(a, 0)) \
            AT(0, t[a].host == ASKED && SIZE(t[a].openAcks) >= (BREAK == 33 -> 1 : 2), t[a].host = LOGGED) \
   /* M6, S2 */ \
            AT(0, t[a].host == LOGGED || ((t[a].host == ASKED || t[a].host == WAITING) && OWNS(a)), \
                 t[a].host = RUN; \
                 if :: dstLease != EXPIRED -> C2(EPOCH(a)); WITHIN(3, !t[a].stale); dstRan = 1 :: else fi) \
-  /* P3 */ LEDGER(IS_OPEN(a) && t[a].peerHas && (t[a].ceded || pos[1] == DST_WRITE || BREAK == 35), verdict(a, MOVED)) \
-           LEDGER(PAIRED && IS_OPEN(a) && t[a].peerHas && IN(kept, a), verdict(a, STAYED)) \
+  /* P3 */ LEDGER(IS_OPEN(a) && t[a].unsure && (t[a].ceded || pos[0] == DST_WRITE || pos[1] == DST_WRITE || BREAK == 35), verdict(a, MOVED)) \
+           LEDGER(PAIRED && IS_OPEN(a) && t[a].unsure && IN(kept, a), verdict(a, STAYED)) \
   /* S2 */ LEDGER(IS_OPEN(a) && (t[a].has || (BREAK == 3 && t[a].ready)), verdict(a, MOVED)) \
            LEDGER(IS_OPEN(a) && QUORUM(VOTERS, (t[a].noListed | t[a].noMistaken), t[a].noAny), verdict(a, STAYED)) \
   /* S3 */ HERE(t[a].prepare && !t[a].stayed && (t[a].record == UNKNOWN || t[a].record == FORGOTTEN), \
@@ -301,8 +303,8 @@ inline logOpen(a, r) {
   /* M7, S1 */ \
            AT(r, IN(VOTERS, r) && IS_OPEN(a) && !IN(t[a].noAny, r) && (!RESUMED(a, r) || BREAK == 34) && \
                  (!IN(t[a].opened, r) || (BREAK == 18 && IN(t[a].barred, r))), sayNo(a, r)) \
-  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && (r == 0 || !PAIRED) && (IN(t[a].opened, r) || RESUMED(a, r)), t[a].has = 1) \
-           AT(r, IS_OPEN(a) && !t[a].peerHas && r != 0 && PAIRED && IN(t[a].opened, r), t[a].peerHas = 1)
+  /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && ((IN(t[a].opened, r) && (!PAIRED || (r == 0 && BREAK == 38))) || RESUMED(a, r)), t[a].has = 1) \
+           AT(r, IS_OPEN(a) && !t[a].unsure && PAIRED && IN(t[a].opened, r), t[a].unsure = 1)
 
 #define PEER(a, r) \
   /* M4 */ AT(r, IN(PEERS, r) && t[a].delta && IS_OPEN(a) && t[a].host == IDLE && !IN((t[a].sealed | t[a].barred), r) && BREAK != 23, \
@@ -340,7 +342,7 @@ inline logOpen(a, r) {
 
 /* What a node has sent in an attempt may be lost for good. */
 #define UNSEND(a) \
-  t[a].noListed = t[a].noListed & ~B(r); t[a].noAny = t[a].noAny & ~B(r); t[a].has = 0; t[a].peerHas = 0; \
+  t[a].noListed = t[a].noListed & ~B(r); t[a].noAny = t[a].noAny & ~B(r); t[a].has = 0; t[a].unsure = 0; \
   t[a].openAcks = t[a].openAcks & ~B(r); t[a].abandon = (INSIDE && r == 1 -> 0 : t[a].abandon);
 
 /* Whoever joins after an attempt was opened is only its witness (X2). */

@@ -105,6 +105,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a pair's peer alone gives MOVED", "PAIRED=1 FAULTS=1", stale},
 		{"a source that has ceded withdraws", "PAIRED=1 FAULTS=1", stale},
 		{"an unlisted host's NO lets the source withdraw", "PAIRED=1 FAULTS=1", stale},
+		{"the OPEN on the disk of a pair's host gives MOVED", "PAIRED=1 FAULTS=1", stale},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
 		t.Run(fmt.Sprint(i+1, " ", c.name), c.in(cutover))

@@ -1,10 +1,27 @@
 # A move added over 500 ms to a user's round trip on busy cores
 
-**Status** not reproduced, and not explained.
+**Status** explained. It needs cores that others have taken, which the promise excludes.
 
 **Found by** the review of cf2d4c0, in the journal: 4 of 19 runs of `TestRedisClientsRunThroughTwentyMoves` on two shared cores had one such move, with some 300 ms that the freeze did not account for.
 
-**What was tried.** That test ran nine times on two cores each, with priority over other work on them. Its 180 moves added a median of 94 to 139 ms for each run, and at most 345 ms.
-On a machine with six to ten times as much work as cores, the audit did see users wait 0.5 to 1.5 s longer than usual with no fault, on cf2d4c0 as on this release. But its own watcher was late by as much in those runs, so they show a starved machine and not a cause.
+**How it showed.** That test ran with its nine nodes, its links and its clients on two cores, beside busy loops that each had a session of their own. Loops that shared one session changed nothing, since the kernel shares cores by session.
 
-A move on cores that others take away can therefore still add over 500 ms. The promise asks for cores to spare. No test shows it every time, so it has none that is expected to fail.
+| Busy loops | Moves | Added, median and most |
+|---|---|---|
+| 0 | 20 | 102 and 322 ms |
+| 5 | 20 | 271 and 473 ms |
+| 10 or more | The run did not end in its time | |
+
+With five loops, pauses lasted up to 557 ms, and a request took up to 437 ms while no desktop was paused. With ten it took up to 696 ms.
+
+**Cause.** Each packet of 226 further moves, without loops, was traced at the client, the gateway and the desktop. In 26 a request took 300 to 406 ms, and four of those were read in full. Three things add to a freeze:
+
+- In 15 of the 26 the client's gateway was at the old site. Replies then go from the new site to the old and back, 160 ms for each exchange, until the client has gone over to the new host. That was 83 ms after it first heard from it.
+- A packet that is lost just before the pause is repaired only after it, since what came early is no part of a desktop's state. The request has by then waited for up to a round trip. Through the old site, that repair costs another 160 ms.
+- On taken cores, each of the five processes on the way waits for one, with or without a move.
+
+The first two make the 300 ms. With the freezes of 238 and 276 ms that busy cores gave, they pass 500 ms.
+
+**Fix.** None. No timer or lock of a node was found to hold a packet. A client could open a channel to the new host during the pause, which would save up to 160 ms. That was not built.
+
+**Test.** `TestRedisClientsRunThroughTwentyMoves` holds each move to 500 ms. No test shows the excess every time, so none is expected to fail.

@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -37,6 +36,8 @@ type DestinationPort interface {
 	// Run resumes the desktop and closes the attempt as MOVED. The desktop was paused no sooner than frozeAt.
 	Run(frozeAt clock.Time)
 }
+
+const slowPair = "the destination's two replicas did not both log the cutover in time"
 
 type destinationPhase uint8
 
@@ -89,9 +90,9 @@ func (d *Destination) Verified(now clock.Time, root page.Hash) bool {
 	return true
 }
 
-// Decline gives the attempt up, unless OPEN is being logged here.
+// Decline gives the attempt up, unless OPEN is being logged here. A pair's host may until it runs (P1).
 func (d *Destination) Decline(reason string) {
-	if d.phase < logging {
+	if d.phase < logging || d.phase == logging && d.paired {
 		d.phase, d.reason = declined, reason
 		d.port.Send(d.source, Decline{ID: d.id, Reason: reason})
 	}
@@ -158,9 +159,9 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 		d.repeat.start(now)
 	}
 	giveUp := Never
-	if d.phase == asking && d.paired { // P1
+	if (d.phase == asking || d.phase == logging) && d.paired { // P1
 		if giveUp = d.repeat.first.Add(d.openWithin()); now >= giveUp {
-			d.Decline(fmt.Sprintf("%s did not log the cutover in time", d.replicas[1].Node))
+			d.Decline(slowPair)
 			d.port.Send(d.source, No{d.id})
 		}
 	}
@@ -183,8 +184,8 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 	return min(d.repeat.next, giveUp)
 }
 
-// openWithin is how long a pair's host waits for its peer's OPEN.
-func (d *Destination) openWithin() time.Duration { return OpenDeadline + d.peerSync }
+// openWithin is how long a pair's host waits for OPEN to be logged at both.
+func (d *Destination) openWithin() time.Duration { return OpenDeadline + d.peerSync + d.ownSync }
 
 // afterRelease returns how long the freeze may last once RELEASE has come, whichever way it ends.
 func (d *Destination) afterRelease() time.Duration {

@@ -137,11 +137,11 @@ type (
 		// Unlisted means that the replica may have lost its OPEN, which the poller's ledger may not show yet.
 		Unlisted bool
 
-		// Written means that a pair's peer holds a record of the new host's term, so that the host has run.
-		Written bool `cbor:",omitempty"`
+		// Ran means that one of a pair knows the new host to have run the desktop.
+		Ran bool `cbor:",omitempty"`
 	}
 
-	// Doubt asks the source's site to Cede, since only a pair's peer reports OPEN (P3).
+	// Doubt asks the source's site to Cede, since a pair reports OPEN and no run (P3).
 	Doubt struct{ ID }
 
 	// Cede answers it: the source has closed the attempt as STAYED, or never will by itself.

@@ -115,7 +115,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 		}
 	case No: // M8
 		if s.phase == released && s.paired && from == s.replicas[0] { // P2
-			s.port.Withdraw(fmt.Sprintf("%s did not log the cutover in time", s.replicas[1].Node))
+			s.port.Withdraw(slowPair)
 		} else if s.phase == released {
 			if s.awaited = slices.DeleteFunc(s.awaited, func(m cluster.Member) bool { return m == from }); len(s.awaited) == 0 {
 				s.stay(fmt.Sprintf("%s did not take the desktop when it was released", s.to), 0)

@@ -1,13 +1,15 @@
 package site
 
 import (
+	"slices"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// In a cutover onto a pair of replicas the host may say NO although its peer has logged OPEN. So that peer's OPEN
-// does not show that ownership has passed, and if the host's word is lost, the source's ledger decides (P1 to P3).
+// In a cutover onto a pair of replicas the host may say NO although OPEN has been logged. So OPEN
+// does not show that ownership has passed, and if that NO may have been lost, the source's ledger decides (P1 to P3).
 
 func (s sourcePort) Withdraw(reason string) {
 	s.p.reason = reason
@@ -18,17 +20,21 @@ func (s sourcePort) Withdraw(reason string) {
 func (v *arrival) testify(msg any) any {
 	vote, ok := msg.(handoff.Vote)
 	if a := v.d.record.Attempt; ok && a.Inbound() && a.Paired && v.d.replica != nil {
-		vote.Written = v.d.replica.Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's
+		vote.Ran = v.ran || v.d.replica.Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's
 		return vote
 	}
 	return msg
 }
 
-// askSource follows an OPEN that only the peer reports. A lost source may have resumed the desktop, and sent it on.
-func (e *task) askSource() {
-	a := e.record.Attempt
+// askSource follows an OPEN that shows no run. A lost source may have resumed the desktop, and sent it on.
+func (e *task) askSource(voter cluster.Member) {
+	a, s := e.record.Attempt, &e.settlement
+	if !slices.Contains(s.unsure, voter) {
+		s.unsure = append(s.unsure, voter)
+	}
 	if from := a.From.Node.Site(); e.ledger.LostSites[from] {
-		if e.settlement.heardFrom(a.To) || e.ledger.LockedOut(a.To) {
+		answered := ledger.NodesOf(e.withLost(slices.Concat(s.noes, s.unsure), a.Replicas))
+		if !slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool { return !slices.Contains(answered, m.Node) }) {
 			e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
 		}
 	} else {

@@ -16,12 +16,8 @@ type settlement struct {
 	due     clock.Time
 	hurried bool // this node polls even if it does not lead
 	noes    []cluster.Member
+	unsure  []cluster.Member // of a pair, that have logged OPEN and know of no run
 	doubt   doubt
-}
-
-// heardFrom reports whether a node has said NO, in any incarnation.
-func (s *settlement) heardFrom(node cluster.Node) bool {
-	return slices.Contains(ledger.NodesOf(s.noes), node)
 }
 
 // settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
@@ -95,8 +91,8 @@ func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
 		from.Incarnation = 0
 	}
 	switch {
-	case v.Open && attempt.Paired && from.Node != attempt.To && !v.Written: // P3
-		e.askSource()
+	case v.Open && attempt.Paired && !v.Ran: // P3
+		e.askSource(from)
 	case v.Open:
 		e.propose(ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: true})
 	case !slices.Contains(s.noes, from):

@@ -82,3 +82,18 @@ func TestThePeersOpenIsNoVerdictForAPair(t *testing.T) {
 		})
 	})
 }
+
+func TestASlowDiskAtAPairsHostCostsTheAttemptAndNotTheFreeze(t *testing.T) {
+	for _, step := range []any{handoff.Ready{}, handoff.Release{}, handoff.Open{}} {
+		playOnce(t, func(s stage) {
+			s.pairAt(step)
+			s.node("b/1").slowDisk(3 * time.Second)
+			s.run(3 * soon)
+			s.runsOn("a/1", handoff.MaxFreeze)
+			require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze, "after a %T", step)
+			s.heal()
+			s.rest()
+			s.neverRebooted()
+		})
+	}
+}

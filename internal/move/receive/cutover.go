@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -22,10 +23,19 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 		up := slices.DeleteFunc(d.Copies(), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
 		choosy := beginning && in.hello.Choosy
 		if short := state.Shortfall(d, up, in.hello.Pairs && !choosy); short != nil && (in.local || choosy || d.Highest > since || beginning && in.hello.Load) {
-			err = protocol.Refusal{Reason: short.Error(), Held: true, Short: true}
+			err = shortRefusal(short, state, in.Transport.Agreed(in.from))
 		} else if beginning {
 			err = in.Site.Agent.Steady()
 		}
 	})
 	return err
+}
+
+// shortRefusal has the sender wait for a third replica. One of the last release would wait for ever, so it is refused once that node has been given up.
+func shortRefusal(why error, state *ledger.State, senderVersion int) protocol.Refusal {
+	mayBeBrief := slices.ContainsFunc(slices.Collect(maps.Values(state.Nodes)), func(n ledger.Node) bool { return n.Health == ledger.Down })
+	if senderVersion < ledger.GuardedSince && !mayBeBrief {
+		return protocol.Refusal{Reason: why.Error(), Final: true}
+	}
+	return protocol.Refusal{Reason: why.Error(), Held: true, Short: true}
 }
