@@ -42,3 +42,13 @@ func TestWhatLeavesNamesTheDisksThatItHasSetAside(t *testing.T) {
 		require.False(t, removal.GetDone(), health)
 	}
 }
+
+func TestTheSiteThatForgotADesktopNamesItsNodesThatAreAway(t *testing.T) {
+	state := ledger.NewState("a")
+	state.Nodes["a/1"], state.Nodes["a/2"] = ledger.Node{Health: ledger.Up}, ledger.Node{Health: ledger.Lost}
+	for disowned, want := range map[bool][]string{true: {"a/3"}, false: nil} {
+		state.Desktops["al"] = &ledger.Desktop{Name: "al", Presence: ledger.Away, Site: ledger.Nowhere, Disowned: disowned}
+		seen := sightingsIn(state, []cluster.Node{"a/1", "a/2", "a/3"}, &apiv1.ListSightingsRequest{Names: []string{"al"}})
+		require.Equal(t, want, seen[0].GetDesktop().GetAbsentNodes())
+	}
+}

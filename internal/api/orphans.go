@@ -38,6 +38,9 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 		lost = []cluster.Site{site}
 	} else if site != "" {
 		_, err := parseSite(s.Roster, q.GetSite())
+		if err == nil && slices.Contains(lost, ledger.Nowhere) {
+			err = errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost; for the desktops that a ledger has forgotten, leave --site out", site)
+		}
 		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "site %s has not been declared lost: see 'driftdesk site declare-lost %[1]s'", site))
 	}
 	if len(lost) > 0 {
@@ -187,6 +190,9 @@ func (s *server) errIfAside(ctx context.Context, lost *apiv1.LostDesktop) error 
 		if nodes := d.GetAsideNodes(); len(nodes) > 0 && d.GetId() == lost.GetId() {
 			return errorf(connect.CodeFailedPrecondition, "a copy of the disk of %s, which may be its latest, is set aside on %s: "+
 				"save it with 'driftdesk node export', and remove those folders or move them out of the data folder", d.GetName(), enumerate(nodes))
+		}
+		if nodes := d.GetAbsentNodes(); len(nodes) > 0 && d.GetId() == lost.GetId() {
+			return errorf(connect.CodeFailedPrecondition, "the latest disk of %s may be on %s, which is not up: start that, or see 'driftdesk site declare-lost'", d.GetName(), enumerate(nodes))
 		}
 	}
 	return nil

@@ -103,6 +103,7 @@ func (k sightings) lostDesktops() (desktops []*apiv1.LostDesktop) {
 			if other := seen.GetDesktop(); other.GetId() == d.GetId() {
 				merged.DeletedEpoch = max(merged.GetDeletedEpoch(), other.GetDeletedEpoch())
 				merged.StandbySites = append(merged.StandbySites, other.GetStandbySites()...)
+				merged.AbsentNodes = append(merged.AbsentNodes, other.GetAbsentNodes()...)
 				merged.AsideNodes = append(merged.AsideNodes, other.GetAsideNodes()...)
 				merged.Checkpoints = append(merged.Checkpoints, other.GetCheckpoints()...)
 			}
@@ -174,7 +175,7 @@ func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsReques
 	var up []cluster.Node
 	if err := s.read(func(state *ledger.State) {
 		up = slices.DeleteFunc(slices.Clone(s.Roster.Nodes(site)), func(n cluster.Node) bool { return state.Nodes[n].Health >= ledger.Gone })
-		answer.Sightings = sightingsIn(state, q)
+		answer.Sightings = sightingsIn(state, s.Roster.Nodes(site), q)
 	}); err != nil {
 		return nil, err
 	}
@@ -191,7 +192,7 @@ func (s *server) ListSightings(ctx context.Context, q *apiv1.ListSightingsReques
 	return answer, nil
 }
 
-func sightingsIn(state *ledger.State, q *apiv1.ListSightingsRequest) (all []*apiv1.Sighting) {
+func sightingsIn(state *ledger.State, nodes []cluster.Node, q *apiv1.ListSightingsRequest) (all []*apiv1.Sighting) {
 	lost := func(site cluster.Site) bool { return slices.Contains(q.GetAtSites(), string(site)) }
 	names := q.GetNames()
 	if len(names) == 0 {
@@ -215,6 +216,9 @@ func sightingsIn(state *ledger.State, q *apiv1.ListSightingsRequest) (all []*api
 			seen.Desktop.StandbySites = []string{string(state.Site)}
 		}
 		seen.Desktop.AsideNodes = texts(state.KeepingAside(name, d.Spec.ID))
+		if d.Disowned && d.Site == ledger.Nowhere {
+			seen.Desktop.AbsentNodes = texts(slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return state.Nodes[n].Health == ledger.Up || state.LockedOut(n) }))
+		}
 		all = append(all, seen)
 	}
 	return all

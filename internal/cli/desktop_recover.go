@@ -88,10 +88,15 @@ func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from strin
 			return nil, cmp.Or(incomplete(list.GetUnreachableSites()), exitf(exitRefused, "no lost desktop is named %q: 'driftdesk desktop recover' lists them", name))
 		}
 	}
+	kept := func(d *apiv1.LostDesktop) bool { return bestCheckpoint(d) != nil }
+	recoverable := slices.ContainsFunc(lost, kept)
 	for _, d := range lost {
 		d.Checkpoints = slices.DeleteFunc(d.Checkpoints, func(c *apiv1.Checkpoint) bool {
 			return from != "" && from != c.GetNode() && cluster.Site(from) != cluster.Node(c.GetNode()).Site()
 		})
+	}
+	if recoverable && !slices.ContainsFunc(lost, kept) {
+		return nil, exitf(exitRefused, "%q has no checkpoint of these desktops, and others do: leave --from out to see which", from)
 	}
 	return lost, nil
 }

@@ -110,6 +110,12 @@ func TestDesktopRecoverIsHeldToThePlanThatWasRead(t *testing.T) {
 	}
 }
 
+func TestAMistypedSourceIsNotTakenForTheLackOfACheckpoint(t *testing.T) {
+	n := newBereavedNode(t)
+	n.set(func() { n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20)} })
+	require.Contains(t, invoke(t.Context(), "desktop recover ann --from harbour").stderr, "and others do")
+}
+
 func TestSiteRecoverSendsThePlanThatWasRead(t *testing.T) {
 	n := newBereavedNode(t)
 	accepted := func() []string { return n.request().(*apiv1.RecoverSiteRequest).GetAcceptedRisks() }

@@ -12022,7 +12022,9 @@ type LostDesktop struct {
 	// No node that answers has one of the layers under its disk, so it cannot be recovered for now.
 	LacksLayers bool `protobuf:"varint,8,opt,name=lacks_layers,json=lacksLayers,proto3" json:"lacks_layers,omitempty"`
 	// The nodes that have set a copy of its disk aside, which may be later than any checkpoint. It cannot be discarded while there are any.
-	AsideNodes    []string `protobuf:"bytes,9,rep,name=aside_nodes,json=asideNodes,proto3" json:"aside_nodes,omitempty"`
+	AsideNodes []string `protobuf:"bytes,9,rep,name=aside_nodes,json=asideNodes,proto3" json:"aside_nodes,omitempty"`
+	// The nodes that are away from the site whose ledger has forgotten it, and may have its disk. The same holds for these.
+	AbsentNodes   []string `protobuf:"bytes,10,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12116,6 +12118,13 @@ func (x *LostDesktop) GetLacksLayers() bool {
 func (x *LostDesktop) GetAsideNodes() []string {
 	if x != nil {
 		return x.AsideNodes
+	}
+	return nil
+}
+
+func (x *LostDesktop) GetAbsentNodes() []string {
+	if x != nil {
+		return x.AbsentNodes
 	}
 	return nil
 }
@@ -14437,7 +14446,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
-	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xa5\x02\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\"\xc8\x02\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -14448,7 +14457,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rdeleted_epoch\x18\a \x01(\x04R\fdeletedEpoch\x12!\n" +
 	"\flacks_layers\x18\b \x01(\bR\vlacksLayers\x12\x1f\n" +
 	"\vaside_nodes\x18\t \x03(\tR\n" +
-	"asideNodes\"\xd9\x01\n" +
+	"asideNodes\x12!\n" +
+	"\fabsent_nodes\x18\n" +
+	" \x03(\tR\vabsentNodes\"\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +

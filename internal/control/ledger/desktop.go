@@ -56,6 +56,9 @@ type Desktop struct {
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
 
+	// Disowned means that it is this site's ledger that has forgotten the desktop, so that any of its nodes may have the disk.
+	Disowned bool `cbor:",omitempty"`
+
 	// Stale are those of Former whose copies the ledger had lost track of, and may hold writes that no other has. The slice is replaced, never changed.
 	Stale []cluster.Node `cbor:",omitempty"`
 

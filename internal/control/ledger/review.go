@@ -265,6 +265,7 @@ func (t *txn) disown(seen Sighting) {
 	seen.Site, seen.Epoch = Nowhere, seen.Epoch+epochLead
 	if t.edit(seen.Name, func(d *Desktop) error {
 		err := d.learn(seen)
+		d.Disowned = true
 		d.Tell = slices.DeleteFunc(slices.Clone(t.Directory.Sites), func(site cluster.Site) bool { return site == t.Site })
 		return err
 	}) == nil {

@@ -154,7 +154,7 @@ func (w *world) losePower(at cluster.Site) {
 		}
 		w.after(w.between(time.Second, 15*time.Second), missing.crash().heal)
 	})
-	missing.trouble.declaredLost = declare
+	w.awaited, missing.trouble.declaredLost = missing, declare
 	w.meanwhile(12*time.Second, others(w.nodes, missing), func() {
 		w.recoverWithout(missing)
 		if n := pick(w, survivors...); declare && n.serving() && !missing.on && w.chance(0.2) {

@@ -221,7 +221,9 @@ func (d *daemon) changed(rec *ledger.Desktop) {
 
 // failed ends the daemon, which only an operator's verdict may bring about.
 func (d *daemon) failed(err error) {
-	if !d.trouble.declaredLost {
+	if late := d.w.awaited; errors.Is(err, site.ErrOutlived) && late != nil && late.on && late != d.node {
+		d.w.after(time.Second, func() { d.crashOnto(memfs.New()).heal() }) // as the error says
+	} else if !d.trouble.declaredLost {
 		d.w.failf("the daemon of %s gave up: %w", d.name, err)
 	}
 	d.w.logf(d.node, "the daemon gives up: %v", err)

@@ -63,6 +63,9 @@ type world struct {
 
 	loss loss
 
+	// awaited is a node that an operator means to go on without. If it is back just then, a ledger that was forced meanwhile may have to give way.
+	awaited *node
+
 	faults  []*fault
 	spoiled map[cluster.Site]*node // whose disk has lost something that is not yet repaired
 }
