@@ -53,6 +53,7 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			} else {
 				show.Line(out, "the folder has no label, so its image and its size could not be checked: check the file systems on it")
 			}
+			show.Line(out, "its position is %d.%d.%d; of several copies, the highest is the latest", got.Position.Term.Epoch, got.Position.Term.Index, got.Position.Seq)
 			if !got.Whole {
 				show.Line(out, "the copy is damaged or was still being filled, so some blocks may be older than they were: prefer another node's copy, or check the file systems on it")
 			}

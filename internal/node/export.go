@@ -35,6 +35,9 @@ type Exported struct {
 	Label  *site.Label // nil if the folder has none
 	Whole  bool        // its lists of blocks are sound, and it was not catching up
 	Rotten int         // blocks, for which the image's were taken
+
+	// Position tells which of several copies is the latest. A host's disk may lag behind its peers'.
+	Position store.Position
 }
 
 // To writes the disk to an empty raw file.
@@ -56,7 +59,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 		return got, err
 	}
 	defer overlay.Close()
-	got.Whole = whole
+	got.Whole, got.Position = whole, overlay.Stamp().Position
 	size := max(base.Size(), int64(page.Count(e.Size))*page.Size)
 	if got.Label != nil {
 		size = max(size, got.Label.DiskBytes)

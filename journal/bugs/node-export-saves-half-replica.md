@@ -6,7 +6,7 @@
 
 **Cause.** Only the records' checksums were looked at.
 
-**Fix.** A catch-up stores blocks without moving the position (D2). A store that ends in such blocks is not whole, and the command says to prefer another copy.
+**Fix.** A catch-up stores blocks without moving the position (D2). A store that ends in such blocks is not whole, and the command says to prefer another copy. It also prints the position. The manual had said to take the host's copy, which lags if that disk was slow.
 
 **Cost.** A replica whose last change was the repair of a rotten block gets the warning too. If compaction had rewritten all of a catch-up's blocks and none came after, only a replica that began empty does.
 

@@ -76,7 +76,9 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, folders, 1)
 	file := filepath.Join(w.dir, "alice.raw")
-	require.NotContains(t, w.must("node", "export", folders[0], file), "damaged")
+	said := w.must("node", "export", folders[0], file)
+	require.NotContains(t, said, "damaged")
+	require.Regexp(t, `position is [1-9]\d*\.\d+\.[1-9]`, said)
 	require.Equal(t, disk.want, w.read(file))
 
 	moved := filepath.Join(t.TempDir(), "a", "b")
