@@ -45,8 +45,18 @@ A number counts the parts of a fix that were undone one at a time.
 | Least | compare-move-refused-late, emptied-run-dir-leaks-guests, late-token-issue (2), orphan-nobody-can-decide, refusals-blamed-on-link, refused-recovery-never-ends, restart-on-slow-disk-stalls, starved-node-blamed-on-disk |
 | Found later | assign-misses-token, brief-eio-reboots-desktop, bulk-create-unusable-site (2), connect-fails-at-cut-off-site, connect-moves-pinned-desktop, console-figures, damaged-standby-folder-stays, disk-serve-outlives-second-recovery, disk-serve-outlives-site-recover, disks-newer-than-ledgers, down-node-blames-scheduler, drain-ends-with-one-copy, empty-allow-list-leaks-by-dns, export-revives-erased-layer, full-porter-blocks-push, hiccup-holds-moves, late-purge-takes-later-standby, late-remove-after-drain, late-token-after-revoke, linked-qemu-never-boots, list-lags-behind-order, list-misses-moving-desktop, lost-answer-import-refused, lost-mark-fills-standby, marks-go-back-too, missed-write-says-match, mounted-device-imported, old-supervisor-rebooted-by-move, outlived-ledger-disowns-desktops, outward-port-reuse-hangs, outward-reset-looks-complete, port-dial-times-out, port-stalls-after-outage, power-cut-holds-moves, push-fills-site, qemu-reads-keys, queued-move-refused, ready-ignores-third-replica, recovery-boots-rotten-checkpoint, recovery-drops-unseen-checkpoint, refused-create-in-history, refused-import-keeps-disk, removal-spends-failover-room, resignation-outlasts-fault, restored-folder-keeps-erased-disk, rush-blames-wrong-link, seal-by-root-hash (2), shared-eio-downs-site, shared-full-reboots, shared-hang-reboots, silence-told-late, skew-lists-private-layers, slow-link-never-exports, start-refused-in-empty-site, superseded-move-sent-nothing, unix-upload-hangs, user-revocation-by-clock, wiped-source-keeps-checkpoint |
 
+## The later fixes
+
+The same was done at 328791d, with 53 changes for 45 bugs that had been fixed or narrowed since.
+
+| Result | Bugs |
+|---|---|
+| A test failed | accept-error-ends-connect, backup-mixes-two-stores, clients-trust-expelled-node, closed-client-loses-input, discard-erases-set-aside-disks, disk-served-before-verdict, doubt-refuses-new-token, drain-ignores-set-aside-disks, emulator-memory-not-counted, ended-token-leaves-guest-waiting, forks-share-a-term, full-desktop-drops-silent-client, hangup-leaves-socket, held-move-forecasts-arrival, idle-stop-ends-disk-serve, lagging-node-denies-desktop, lagging-node-refuses-new-token, lookups-use-up-flows, move-loses-mouse-clicks, node-export-cuts-grown-disk, node-export-saves-half-replica, old-admins-cannot-sign, passphrase-file-keeps-bom, piled-stalls-recorded-as-one, power-button-dropped, pre-upgrade-backup-runs-twice, reboot-length-too-short, repeated-restore-overtakes, restore-within-an-epoch, restored-copy-moves-on, restored-folder-keeps-private-layer, review-trusts-older-sites, rot-taken-for-torn, rotten-block-holds-all-writes, slow-exit-looks-like-crash, slow-port-never-drained, stuck-moves-hold-drain, two-old-disks-boot-unnoticed, two-replica-freeze, upgrade-surrenders-real-desktop, wake-asks-once, yes-outruns-plan |
+| A test hung | restored-non-voter-never-joins, abandoned-connections-pile-up |
+| **Every test passed** | vm-freeze-too-short, with the receiver's wait for the warm-up taken out. Only the supervisor's side is tested |
+
 ## What this does not show
 
-- Where a fix has a unit test, the change was made in that unit. A caller that stopped using it would often pass, as three rows above show.
-- Bugs that were still open were left out, and so were those fixed in the pages' scripts: notes-lost-after-recovery, notes-doubled-in-composition, forecast-shown-stale and console-late-undrain.
+- Where a fix has a unit test, the change was made in that unit. A caller that stopped using it would often pass, as several rows above show.
+- Bugs that are still open were left out, and a few small later fixes, and those fixed in the pages' scripts: notes-lost-after-recovery, notes-doubled-in-composition, forecast-shown-stale and console-late-undrain.
 - So were stop-cuts-power-in-upgrade, grown-disk-at-older-site and lost-old-node-blocks-set, which were fixed by dropping 5ede9da.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The step of the deletion tests in which a user's other tokens open a restored desktop.
+**Test.** The step of `TestDeletion` in which a user's other tokens open a restored desktop.

@@ -16,4 +16,4 @@ That took every move of a running desktop from a site of three with a node down.
 **Cost.** With a node of three down, a running desktop moves inside its site only for a drain, and to it from a site in protocol version 2 not at all.
 A peer that is slow but not yet known to ail costs attempts until it is, which a failed attempt hastens.
 
-**Test.** `TestNoFaultAtTheOnlyPeerStretchesAFreeze`, `TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy`, `TestAPeerThatSealsLateCostsTheAttemptAndNotTheFreeze`, `TestAStoppedDesktopMovesOntoTwoReplicas` and `TestInsideASiteWithANodeDownOnlyADrainMovesADesktop` in the simulation.
+**Test.** `TestNoFaultAtTheOnlyPeerStretchesAFreeze`, `TestThePeersOpenIsNoVerdictForAPair`, `TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy`, `TestAPeerThatSealsLateCostsTheAttemptAndNotTheFreeze`, `TestAStoppedDesktopMovesOntoTwoReplicas` and `TestInsideASiteWithANodeDownOnlyADrainMovesADesktop` in the simulation.
