@@ -182,3 +182,17 @@ func TestMemoryThatIsLeftOnlyInPiecesIsNoRoomForAFailover(t *testing.T) {
 	require.NoError(t, f.ErrIfNoFailover(""))
 	require.ErrorIs(t, f.ErrIfNoFailover("a/4"), ErrFull)
 }
+
+func TestADesktopWhoseMoveHasFailedGivesItsPlaceToOneThatHasHadNone(t *testing.T) {
+	f := newSizedFixture(t, 3, 100)
+	for i := range 30 {
+		f.boot(fmt.Sprint("d", i), 1)
+	}
+	f.do(StartDrain{Node: "a/2"})
+	f.stew()
+	steps := f.Evacuation(time.Time{})
+	require.NoError(t, f.at(time.Second, EndMove{Name: steps[0].Name, ID: steps[0].Pending().ID, Outcome: Refused}))
+	require.Equal(t, 1, f.stew())
+	require.Nil(t, f.Desktop(steps[0].Name).Pending())
+	require.NotNil(t, f.Desktop(steps[drainMoves].Name).Pending())
+}

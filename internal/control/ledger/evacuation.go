@@ -75,13 +75,26 @@ func (s *State) EvacuationPast(now time.Time, stuck func(*Desktop) bool) []Step 
 		}
 		steps = append(steps, s.nextStep(d, now))
 	}
-	for i, step := range steps {
-		if step.move.Drain > 0 {
-			moving[step.Host.Node]++
-			steps[i].Due = moving[step.Host.Node] <= s.places(step.Host.Node)
+	var waiting []*Step
+	for i := range steps {
+		if steps[i].move.Drain > 0 {
+			waiting = append(waiting, &steps[i])
 		}
 	}
+	slices.SortStableFunc(waiting, func(a, b *Step) int { return a.lastTried().Compare(b.lastTried()) }) // so that none keeps a place by failing
+	for _, step := range waiting {
+		moving[step.Host.Node]++
+		step.Due = moving[step.Host.Node] <= s.places(step.Host.Node)
+	}
 	return steps
+}
+
+// lastTried returns when a drain's move of the desktop last ended without arriving, or zero.
+func (d *Desktop) lastTried() time.Time {
+	if m := d.Move(""); m != nil && m.Drain > 0 && m.Outcome != Arrived {
+		return m.Ended
+	}
+	return time.Time{}
 }
 
 // places returns how many moves the drains keep going on a host. Through a slow port, each would take all that it has to spare.
