@@ -12,13 +12,11 @@ func TestAReviewAfterARestartIsSafe(t *testing.T) { holds(t, review, "") }
 func TestAReviewOfAForcedLedgerIsSafe(t *testing.T) { holds(t, review, "FORCED=1") }
 
 func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
-	for _, c := range []counterexample{
-		{"a desktop is not held", "BREAK=1", "8"},
-		{"only the registrars are waited for", "BREAK=2", "8"},
-		{"the present epoch is compared", "BREAK=3 FORCED=1", "1"},
-	} {
-		t.Run(c.name, c.in(review))
-	}
+	eachRuleIsNeeded(t, review, []counterexample{
+		{"a desktop is not held", "", "8"},
+		{"only the registrars are waited for", "", "8"},
+		{"the present epoch is compared", "FORCED=1", "1"},
+	})
 }
 
 // The claims are C3, that no node gives up an entry which it knows to be committed, C5, that no node leaves a log that has a quorum,

@@ -77,11 +77,14 @@ func TestDisksThatAllHangRebootNobody(t *testing.T) {
 	})
 }
 
+// diskOutages are the ways in which a disk takes no write.
+var diskOutages = map[string]func(*node) *fault{
+	"a hang": func(n *node) *fault { return n.slowDisk(never) },
+	"errors": func(n *node) *fault { return n.failSyncs(1) },
+}
+
 func TestTheHostWhoseDiskReturnsLastFromASharedFaultKeepsItsDesktop(t *testing.T) {
-	for name, begin := range map[string]func(*node) *fault{
-		"a hang": func(n *node) *fault { return n.slowDisk(never) },
-		"errors": func(n *node) *fault { return n.failSyncs(1) },
-	} {
+	for name, begin := range diskOutages {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, smallSpills, *plays, func(s stage) {
 				s.stormy = true
@@ -272,10 +275,7 @@ func TestSpillsTakeWhatTheyAreCountedAs(t *testing.T) {
 
 // No failover can be recorded meanwhile, so one that was asked for would come just as the fault ends.
 func TestAHostWhoseDiskIsOutWhileAPeerIsDownKeepsItsDesktop(t *testing.T) {
-	for name, begin := range map[string]func(*node) *fault{
-		"a hang": func(n *node) *fault { return n.slowDisk(never) },
-		"errors": func(n *node) *fault { return n.failSyncs(1) },
-	} {
+	for name, begin := range diskOutages {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, smallSpills, *plays, func(s stage) {
 				s.stormy = true

@@ -338,13 +338,7 @@ func TestTrap15LeaderDiesInTheFreeze(t *testing.T) {
 				s.rest()
 				leader := s.leader(site)
 				s.d.move(follower("b"))
-				s.until("the pause", soon, func() bool { return s.d.running() == nil })
-				s.run(s.between(0, 2*maxRoundTrip))
-				leader.crash()
-				s.keepsWriting(2 * soon)
-				s.runsOn("b", 0)
-				require.Zero(s, s.d.lapses)
-				require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze)
+				s.arrivesDespiteTheDeathOf(leader)
 			})
 		})
 	}
@@ -356,14 +350,19 @@ func TestTrap15LeaderOfALargerSiteDiesInTheFreeze(t *testing.T) {
 		leader := s.leader("b")
 		host := pick(s.world, slices.DeleteFunc(slices.Clone(s.site("b")), func(n *node) bool { return n == leader })...)
 		s.d.move(string(host.name))
-		s.until("the pause", soon, func() bool { return s.d.running() == nil })
-		s.run(s.between(0, 2*maxRoundTrip))
-		leader.crash()
-		s.keepsWriting(2 * soon)
-		s.runsOn("b", 0)
-		require.Zero(s, s.d.lapses)
-		require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze)
+		s.arrivesDespiteTheDeathOf(leader)
 	})
+}
+
+// arrivesDespiteTheDeathOf crashes a leader in the freeze of the move to b that is under way.
+func (s stage) arrivesDespiteTheDeathOf(leader *node) {
+	s.until("the pause", soon, func() bool { return s.d.running() == nil })
+	s.run(s.between(0, 2*maxRoundTrip))
+	leader.crash()
+	s.keepsWriting(2 * soon)
+	s.runsOn("b", 0)
+	require.Zero(s, s.d.lapses)
+	require.LessOrEqual(s, s.d.longest, handoff.MaxFreeze)
 }
 
 func TestTrap16LostRelease(t *testing.T) {
