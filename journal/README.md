@@ -50,6 +50,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [freeze-cpu](freeze-cpu.md) | What each page costs inside the freeze |
 | [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
+| [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
 
 ## Ownership and the control plane
 
@@ -82,6 +83,17 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-cores](busy-cores.md) | When CPU runs out before the link does |
 | [rush-cost](rush-cost.md) | What the daemons spend in a rush, and what they can leave until later |
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
+
+## Against losing a good copy
+
+| Entry | Subject |
+|---|---|
+| [setting-aside](setting-aside.md) | Deleting only on a positive record |
+| [marks](marks.md) | Noticing a copy that has gone back |
+| [old-ledgers](old-ledgers.md) | How a ledger that may be old compares itself with other sites |
+| [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
+| [signed-losses](signed-losses.md) | Who may say that a site is lost |
+| [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 
 ## Storage
 
@@ -137,6 +149,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | Entry | Subject |
 |---|---|
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
+| [calamities](calamities.md) | Power cuts, lost sites and the recovery commands among its random faults |
 | [end-to-end](end-to-end.md) | Faults against real processes |
 | [promise-checker](promise-checker.md) | What counts as evidence, and what a fault may excuse |
 | [checking-connections](checking-connections.md) | Checking users' connections under faults |
@@ -148,6 +161,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promises-again](promises-again.md) | The audit repeated after the latest changes |
 | [stricter-audit](stricter-audit.md) | Closing the audit's loopholes, and showing that its new rules can fail |
 | [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
+| [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
+| [promise-check](promise-check.md) | What those checks found |
+| [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
+| [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 
 ## The lab
 
@@ -179,29 +196,18 @@ Older entries name packages by paths such as `internal/ledger`. They now lie in 
 | the package `link` | `net/uplink`, with its decisions in `policy` |
 | the package `precopy` | `move/send`, `move/receive` and their neighbours |
 
-## Against losing a good copy
-
-| Entry | Subject |
-|---|---|
-| [setting-aside](setting-aside.md) | Deleting only on a positive record |
-| [marks](marks.md) | Noticing a copy that has gone back |
-| [old-ledgers](old-ledgers.md) | How a ledger that may be old compares itself with other sites |
-| [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
-| [signed-losses](signed-losses.md) | Who may say that a site is lost |
-| [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
-| [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
-| [promise-check](promise-check.md) | What those checks found |
-| [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
-
 ## Bugs
 
 Each file says how a bug showed, its cause, its fix and what that cost. The [README](../README.md#known-issues) lists those that are open.
 
 | Entry | Subject |
 |---|---|
+| [abandoned-connections-pile-up](bugs/abandoned-connections-pile-up.md) | Connections that their clients had given up waited for ever |
+| [accept-error-ends-connect](bugs/accept-error-ends-connect.md) | One failure to accept ended `connect` |
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
-| [audit-late-looks](bugs/audit-late-looks.md) | The audit took its own late looks for freezes and for two owners |
+| [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
+| [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
@@ -211,6 +217,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
+| [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
@@ -219,33 +226,40 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [connect-keeps-old-gateways](bugs/connect-keeps-old-gateways.md) | connect never learned of new nodes |
 | [connect-moves-pinned-desktop](bugs/connect-moves-pinned-desktop.md) | `connect` with an admin's file moved a pinned desktop |
 | [console-conns-fill-desktop](bugs/console-conns-fill-desktop.md) | Closed console connections filled a virtual machine |
-| [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that falls 1 MiB behind is disconnected |
+| [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that fell 1 MiB behind was disconnected |
 | [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
 | [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
 | [damaged-last-copy-wiped](bugs/damaged-last-copy-wiped.md) | One bad byte had the last copy of a disk deleted |
-| [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needs can stay on a node |
+| [damaged-standby-folder-stays](bugs/damaged-standby-folder-stays.md) | A folder that nothing needed could stay on a node |
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
+| [deaf-qemu-blocks-supervisor](bugs/deaf-qemu-blocks-supervisor.md) | A viewer's input could hold up a guest's supervisor |
 | [declare-lost-misses-moving-desktop](bugs/declare-lost-misses-moving-desktop.md) | `declare-lost` missed a desktop that moved while it asked |
 | [declare-lost-silent-third-site](bugs/declare-lost-silent-third-site.md) | `declare-lost` resumed a desktop that ran at a silent site |
 | [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
+| [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
+| [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
+| [disk-served-before-verdict](bugs/disk-served-before-verdict.md) | A disk could be served by the record from before its desktop arrived |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
+| [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
 | [emptied-store-spreads](bugs/emptied-store-spreads.md) | A copy that vanished under its daemon emptied the other two |
 | [empty-allow-list-leaks-by-dns](bugs/empty-allow-list-leaks-by-dns.md) | A guest that was allowed nothing could pass data out by DNS |
 | [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
-| [emulator-memory-not-counted](bugs/emulator-memory-not-counted.md) | QEMU's own memory is not counted |
+| [emulator-memory-not-counted](bugs/emulator-memory-not-counted.md) | QEMU's own memory was not counted |
+| [ended-token-leaves-guest-waiting](bugs/ended-token-leaves-guest-waiting.md) | A guest's program waited for ever for a client that had been cut off |
 | [erase-repeat-refused](bugs/erase-repeat-refused.md) | An erasure whose answer was lost was reported as refused |
 | [erase-takes-layer-of-rollout](bugs/erase-takes-layer-of-rollout.md) | An erasure deleted the last copy of a layer that another site awaited |
 | [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
@@ -257,7 +271,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
-| [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop drops a client that has been silent for 5 s |
+| [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
+| [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
 | [full-host-drain-never-pauses](bugs/full-host-drain-never-pauses.md) | A desktop whose write had met a full disk could not be drained |
 | [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
@@ -268,14 +283,20 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
+| [hangup-leaves-socket](bugs/hangup-leaves-socket.md) | A socket that `connect` left behind kept it from starting again |
 | [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
+| [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
+| [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
+| [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
+| [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
+| [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
 | [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
 | [late-move-by-clock](bugs/late-move-by-clock.md) | A late move or stop undid a later move if clocks differed |
 | [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
@@ -287,23 +308,31 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [late-token-issue](bugs/late-token-issue.md) | A late token issue landed on a new desktop |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
+| [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
+| [lookups-use-up-flows](bugs/lookups-use-up-flows.md) | DNS queries used up a guest's outward connections |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
-| [marks-go-back-too](bugs/marks-go-back-too.md) | A host that is put back together with its marks can lose writes |
+| [marks-go-back-too](bugs/marks-go-back-too.md) | A node that was put back together with its marks could lose writes |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
 | [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
+| [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
 | [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [no-reset-after-guest-restart](bugs/no-reset-after-guest-restart.md) | A waiting connection hung after the guest restarted itself |
+| [node-export-cuts-grown-disk](bugs/node-export-cuts-grown-disk.md) | `node export` cut a grown disk to its image's size |
+| [node-export-saves-half-replica](bugs/node-export-saves-half-replica.md) | `node export` passed a half-filled replica off as whole |
+| [node-export-takes-wrong-image](bugs/node-export-takes-wrong-image.md) | `node export --image` built a disk on any file |
 | [node-remove-loses-image](bugs/node-remove-loses-image.md) | Replacing a site's nodes lost its images |
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
+| [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
+| [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
@@ -312,11 +341,16 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
+| [pair-slow-host-long-freeze](bugs/pair-slow-host-long-freeze.md) | A slow disk at the new host froze a cutover onto a pair |
+| [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
+| [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
 | [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
+| [power-button-dropped](bugs/power-button-dropped.md) | A press of the power button could be dropped |
 | [power-cut-awaits-non-voter](bugs/power-cut-awaits-non-voter.md) | After a power cut, a node that stays off keeps its desktops down |
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
+| [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
@@ -331,17 +365,25 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
 | [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
+| [removal-skips-rebooting-node](bugs/removal-skips-rebooting-node.md) | A removal that waited for a disk went ahead once its node rebooted |
 | [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
 | [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
+| [repeated-restore-overtakes](bugs/repeated-restore-overtakes.md) | A repeated restore changed the desktop's revision |
+| [reset-port-reuse-refused](bugs/reset-port-reuse-refused.md) | A guest's connection was refused if it reused a port that it had just reset |
+| [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
+| [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
-| [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch goes unnoticed |
-| [restored-copy-moves-on](bugs/restored-copy-moves-on.md) | A restored site's stale copy can move on |
+| [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch went unnoticed |
+| [restored-copy-moves-on](bugs/restored-copy-moves-on.md) | A restored site's stale copy could move on |
 | [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) | A node on an old data folder kept an erased desktop's disk |
+| [restored-folder-keeps-private-layer](bugs/restored-folder-keeps-private-layer.md) | A restored data folder brought back an erased desktop's private layer |
+| [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
+| [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
-| [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut are dropped as torn |
+| [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
 | [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
@@ -362,9 +404,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
+| [slow-exit-looks-like-crash](bugs/slow-exit-looks-like-crash.md) | A power-off during a move could be taken for a crash |
 | [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
-| [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops are never moved off a slow port |
+| [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
@@ -374,12 +417,19 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
+| [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
+| [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | Nothing said that a user who had lost their only desktop needs a new token |
 | [twin-purge-ends-live-desktop](bugs/twin-purge-ends-live-desktop.md) | Deleting a stale twin destroyed the real desktop in its next move |
 | [two-old-disks-boot-unnoticed](bugs/two-old-disks-boot-unnoticed.md) | A disk that lacked writes could boot unnoticed |
 | [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
-| [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compares two clocks |
+| [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
+| [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
+| [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |
+| [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
+| [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
+| [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
