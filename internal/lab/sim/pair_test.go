@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // pairAt starts a move to b/1, whose only peer is b/2, and returns just after the message of a step has been sent.
@@ -96,4 +97,16 @@ func TestASlowDiskAtAPairsHostCostsTheAttemptAndNotTheFreeze(t *testing.T) {
 			s.neverRebooted()
 		})
 	}
+}
+
+func TestARunningDesktopMovesInsideASiteWithANodeDown(t *testing.T) {
+	var moved bool
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, 1, func(s stage) {
+		s.node("a/3").crash()
+		s.run(2 * shortFailover)
+		s.d.move("a/2")
+		s.keepsWriting(2 * soon)
+		moved = s.d.record.Host.Node == "a/2"
+	})
+	openbug.Shows(t, "node-down-holds-moves-inside", func(t openbug.T) { require.True(t, moved) })
 }
