@@ -6,10 +6,8 @@
 
 **Cause.** The review at an upgrade took an equal epoch elsewhere for a later one, at every site.
 
-**Fix.** A restore makes a desktop boot, so one that has not booted since it arrived is not in question. Nor does a running one give way to an epoch that `site recover` has lifted.
+**Fix.** Only a desktop whose host has just restarted is in question. Sparing only those that had not booted since they arrived was [not enough](upgrade-erases-real-desktop.md).
 
-If both have booted, and the twin more often, their records in version 2 look just as if the roles were swapped: nothing says in which epoch each arrived. The review then goes by the epochs, and the other disk is set aside.
-
-**Cost.** None.
+**Cost.** A twin that has already run [stays](twin-outlives-upgrade.md).
 
 **Test.** `TestAnUpgradeDoesNotGiveUpTheRealDesktopForATwin`.

@@ -76,11 +76,11 @@ func (t *txn) suspect() {
 
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
 // It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
-// A twin elsewhere is then as far on as the real one. So a desktop that has not booted since it came, and cannot have been restored, is not in question.
+// A twin that an earlier version has left may look later than the real one. So only a desktop whose host has just restarted is in question.
 func (t *txn) reviewUpgraded() {
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) {
-		if d.Unproven, d.Held = max(d.Unproven, 2)-1, false; d.Started && d.Floor.Term.Epoch < d.Epoch {
+		if d.Unproven, d.Held = max(d.Unproven, 2)-1, false; d.Started || !d.Outage.Rebooted {
 			d.Unproven = 0
 		}
 	})
@@ -181,8 +181,6 @@ func (t *txn) weigh(seen Sighting) bool {
 		if d.Held || seen.Epoch > d.Sighting().Epoch { // or it is news that this ledger has sent since
 			t.outrank(seen)
 		}
-	case t.Directory.Review.Vouched && !t.Directory.Review.Old && d.Started && !seen.Deleted && seen.Epoch-d.Unproven > epochLead/2:
-		// the other was forced in an earlier version, and is the likelier twin
 	case d.Presence == Deleted && (!same || seen.Deleted):
 		t.compare(seen)
 	default:
@@ -221,10 +219,10 @@ func (t *txn) outrank(seen Sighting) {
 	})
 }
 
-// surrender gives up a desktop that had left, or ended, in entries that were lost. Its nodes set its disk aside, unless it was erased.
+// surrender gives up a desktop that had left, or ended, in entries that were lost. Its nodes set its disk aside, unless it was erased here.
 func (t *txn) surrender(seen Sighting) {
 	old := t.Desktop(seen.Name)
-	if seen.Deleted && seen.Site != t.Site && seen.Epoch-max(old.Unproven, 1) > epochLead/2 {
+	if seen.Deleted && seen.Site != t.Site {
 		seen.ID = "" // it may have been a stale twin that was erased
 	}
 	if !seen.Deleted && seen.ID == old.Spec.ID { // what was ordered here since was not for the real one

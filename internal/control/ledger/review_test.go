@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // newReviewFixture is site a of four, in the present version, with a desktop whose registrars are b and c.
@@ -169,17 +170,35 @@ func (f fixture) upgradeAll() {
 	(&txn{State: f.State}).agree()
 }
 
-// Site d was restored or forced under the last release, and this one is upgraded first.
+// Site d was restored or forced under the last release, and its twin runs on or has been erased.
 func TestAnUpgradeDoesNotGiveUpTheRealDesktopForATwin(t *testing.T) {
-	for _, c := range []struct{ booted, twin cluster.Epoch }{{1, 2}, {1, 9}, {2, epochLead}} {
+	for _, twin := range []Sighting{{Epoch: 2}, {Epoch: 9}, {Epoch: epochLead}, {Epoch: 4, Deleted: true}} {
 		f, name := newReviewFixture(t)
 		f.Version = GuardedSince - 1
-		d := f.Desktops[name]
-		d.Epoch, d.Highest, d.Started, d.Floor.Term.Epoch = 2, 2, true, c.booted
+		f.do(SetPower{Name: name})
 		f.upgradeAll()
-		f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: c.twin})
+		twin.Name, twin.ID, twin.Site = name, specOf(name).ID, "d"
+		f.hear("d", twin)
 		require.Equal(t, Resident, f.Desktop(name).Presence)
 	}
+}
+
+func TestAnErasureAtAnotherSiteCostsNoDiskInAReview(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.coldStart()
+	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
+	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
+	require.NotEmpty(t, f.Doubts("a/1", name, specOf(name).ID), "it may have been a twin that was erased")
+}
+
+func TestATwinFromBeforeAnUpgradeIsGivenUp(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	f.do(Reboot{Name: name, Epoch: 1})
+	f.do(Start{Name: name, Epoch: 2})
+	f.upgradeAll()
+	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2})
+	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Away, f.Desktop(name).Presence) })
 }
 
 // The backup is from before the upgrade, and the desktop has booted from it in the epoch that its move took.
@@ -187,7 +206,7 @@ func TestALedgerIsReviewedAsItIsUpgraded(t *testing.T) {
 	for site, presence := range map[cluster.Site]Presence{"a": Resident, "d": Away} {
 		f, name := newReviewFixture(t)
 		f.Version = GuardedSince - 1
-		f.do(Reboot{Name: name, Epoch: 1})
+		f.coldStart()
 		f.upgradeAll()
 		require.NoError(t, f.ErrIfHeld(f.Desktop(name)), "an upgrade waits for no other site")
 		require.True(t, f.Grants(f.nameOf(f.Site)))
