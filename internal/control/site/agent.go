@@ -373,6 +373,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.reaper.purged(from.Node, msg)
 	case AskTokens:
 		a.askedForTokens(from.Node, msg)
+	case AskAges:
+		a.askedForAges(from.Node, msg)
+	case Ages:
+		a.agesCame(msg)
 	case TokenList:
 		a.tokensCame(from.Node, msg)
 	case RevokedHeard:

@@ -28,7 +28,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
 	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},
 
-	64: AskTokens{}, 65: TokenList{},
+	64: AskTokens{}, 65: TokenList{}, 66: AskAges{}, 67: Ages{},
 
 	70: Paused{}, 71: PausedHeard{},
 

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -52,11 +54,18 @@ func (a *Agent) repeatRevocations(site cluster.Site, q ListNames) {
 	}
 }
 
-func (a *Agent) revoked(from cluster.Node, msg Revoked) {
+func (a *Agent) revoked(from cluster.Node, msg Revoked) { a.hearRevocations(from, msg, a.now(), nil) }
+
+// hearRevocations acts on a message that came at the given time. Its sweeps wait until each token of unknown age has been asked about.
+func (a *Agent) hearRevocations(from cluster.Node, msg Revoked, came clock.Time, asked []pki.TokenID) {
 	if len(msg.Revocations) > maxRevocations || !a.Current() {
 		return
 	}
-	ended, swept := a.sweptTokens(msg.Revocations)
+	ended, swept := a.sweptTokens(msg.Revocations, came)
+	if ids := slices.DeleteFunc(a.ageless(msg.Revocations), func(id pki.TokenID) bool { return slices.Contains(asked, id) }); swept && len(ids) > 0 {
+		ended, swept = slices.DeleteFunc(ended, func(r ledger.Revocation) bool { return slices.Contains(ids, r.Token) }), false
+		a.learnAges(ids, func() { a.hearRevocations(from, msg, came, slices.Concat(asked, ids)) })
+	}
 	if len(ended) > 0 {
 		a.Propose(ledger.Revoke{Revocations: ended, Tell: a.cfg.Roster.Sites()}, nil)
 	}

@@ -14,7 +14,8 @@ import (
 // tokenAges orders tokens and sweeps as leases are judged: by how much time has passed on each node, and never by the date.
 // A daemon that restarts forgets them, and so may end a token that it could have spared, but never the reverse.
 type tokenAges struct {
-	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue
+	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue, or has asked about
+	askedAt     map[uint64]clock.Time      // of the open questions about ages, by nonce
 	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
 	pruneAt     int                        // the size of issuedAfter
 
@@ -22,7 +23,10 @@ type tokenAges struct {
 }
 
 func newAges() tokenAges {
-	return tokenAges{issuedAfter: map[pki.TokenID]clock.Time{}, owedSince: map[uint64]clock.Time{}, strangerSince: map[Locate]clock.Time{}}
+	return tokenAges{
+		issuedAfter: map[pki.TokenID]clock.Time{}, askedAt: map[uint64]clock.Time{},
+		owedSince: map[uint64]clock.Time{}, strangerSince: map[Locate]clock.Time{},
+	}
 }
 
 // freshness returns a time since which the node's ledger has missed nothing.
@@ -63,13 +67,17 @@ func (a *Agent) withAges(owed []ledger.Revocation) []ledger.Revocation {
 	return owed
 }
 
+func (a *Agent) isNewSweep(r ledger.Revocation) bool {
+	return r.Sweep.ID != 0 && a.ledger.Guarded() && !a.ledger.HasSwept(r.Sweep)
+}
+
 // sweptTokens returns revocations of the tokens that the new sweeps among the news end. It fails while the ledger may lack one of those.
-func (a *Agent) sweptTokens(news []ledger.Revocation) (ended []ledger.Revocation, ok bool) {
+func (a *Agent) sweptTokens(news []ledger.Revocation, came clock.Time) (ended []ledger.Revocation, ok bool) {
 	for _, r := range news {
-		if r.Sweep.ID == 0 || !a.ledger.Guarded() || a.ledger.HasSwept(r.Sweep) {
+		if !a.isNewSweep(r) {
 			continue
 		}
-		given := a.now().Add(-atLeast(r.Sweep.Age))
+		given := came.Add(-atLeast(r.Sweep.Age))
 		if a.freshness() < given {
 			return nil, false
 		}

@@ -157,3 +157,24 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 		require.Equal(s, ledger.Welcome, found.Standing)
 	})
 }
+
+func TestASweepSparesAReplacementThatCameFromAnotherSite(t *testing.T) {
+	play(t, func(s stage) {
+		s.run(soon) // for the new sites to compare their ledgers
+		fromA, fromB := s.cut("a", "c", bothWays), s.cut("b", "c", bothWays)
+		old := s.issueAtA()
+		s.revokeAll("c", "a", "b")
+		s.run(10 * time.Second)
+		replacement := s.issueAtA()
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
+		s.runsOn("b", 2*soon)
+		s.run(soon)
+		fromA.heal()
+		fromB.heal()
+		s.until("both have heard", 3*soon, func() bool {
+			return s.record("b/1").Standing(old) == ledger.Banned && len(s.node("c/1").daemon.agent.State().Revoked.Owed) == 0
+		})
+		s.run(soon)
+		require.Equal(s, ledger.Welcome, s.record("b/1").Standing(replacement))
+	})
+}
