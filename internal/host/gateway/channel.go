@@ -163,7 +163,7 @@ func (g *Gateway) cut(id access.ID, desktop string, refusal access.Message) {
 		g.cfg.Log.Info("cut a client off", "desktop", desktop, "token", l.token.String(), "reason", refusal.Err())
 	}
 	if ended != 0 {
-		g.forward(l, host, session.FarewellOf(ended))
+		g.forward(l, host, session.DismissalOf(ended))
 	}
 	g.tell(l, refusal)
 }

@@ -116,6 +116,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			g.host.forget()
 			g.budget.sweep(time.Now())
 			g.sweep()
+			g.dismiss()
 		case <-ctx.Done():
 		}
 	}

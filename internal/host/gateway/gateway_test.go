@@ -224,5 +224,16 @@ func TestTheEndOfATokenEndsItsSessionInTheDesktop(t *testing.T) {
 	c.hear()
 	r.revoked.Store(source, true)
 	r.revoked.Store(entry, true)
-	alice.expect(string(session.FarewellOf(7)))
+	alice.expect(string(session.DismissalOf(7)))
+}
+
+func TestAHostDismissesASessionWhoseClientLeftBeforeItsTokenEnded(t *testing.T) {
+	r := newRig(t)
+	alice, c := r.guest(source, 1), r.user()
+	for _, packet := range [][]byte{session.Advise(session.FarewellOf(7), 1), session.FarewellOf(7)} {
+		c.say(access.Carry, "", string(packet))
+		alice.expect(string(packet))
+	}
+	r.revoked.Store(source, true)
+	alice.expect(string(session.DismissalOf(7)))
 }

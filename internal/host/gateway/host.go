@@ -25,6 +25,8 @@ type host struct {
 	// runs there may be one that is held for a move, and one that has retired. Each knows which it is.
 	guests map[string][]guest.Guest
 
+	bearers map[string][]bearer // the latest of each desktop, likewise
+
 	heirs  map[string]cluster.Node
 	passed map[pass]bool // since the last sweep
 }
@@ -35,7 +37,7 @@ type pass struct {
 }
 
 func newHost() host {
-	return host{guests: map[string][]guest.Guest{}, heirs: map[string]cluster.Node{}, passed: map[pass]bool{}}
+	return host{guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{}, passed: map[pass]bool{}}
 }
 
 func (h *host) forget() {
@@ -57,6 +59,7 @@ func (g *Gateway) Carry(machine guest.Guest) {
 	defer h.edit(func() {
 		if h.guests[name] = slices.DeleteFunc(slices.Clone(h.guests[name]), func(m guest.Guest) bool { return m == machine }); len(h.guests[name]) == 0 {
 			delete(h.guests, name)
+			delete(h.bearers, name)
 		}
 	})
 	var buffer [port.BufferSize]byte
@@ -95,7 +98,8 @@ func (g *Gateway) deliver(m relay) {
 		return
 	}
 	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
-	if !passed && !session.IsFarewell(m.body) { // which brings no input
+	farewell := session.IsFarewell(m.body) // which brings no input
+	if !passed && !farewell {
 		if err := g.cfg.Check(m.desktop, m.token); errors.Is(err, ErrUnsure) {
 			return // the guest has no lease, and would act on the packet once it has, whatever has been revoked
 		} else if err != nil {
@@ -104,6 +108,9 @@ func (g *Gateway) deliver(m relay) {
 			return
 		}
 		h.edit(func() { h.passed[key] = true })
+	}
+	if !farewell {
+		h.edit(func() { h.remember(m.desktop, bearer{session.IDOf(m.body), m.token}) })
 	}
 	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {

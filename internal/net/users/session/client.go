@@ -190,6 +190,9 @@ func (c *Client) ID() uint64 { return c.header.session }
 // FarewellOf returns a packet that frees the session of another Client, which has ended.
 func FarewellOf(id uint64) []byte { return header{purpose: leave, session: id}.append(nil) }
 
+// DismissalOf is FarewellOf for a session whose token has ended. It also drops the input that the services have yet to take.
+func DismissalOf(id uint64) []byte { return append(FarewellOf(id), dismissed) }
+
 // Epoch returns the highest epoch that has been heard.
 func (c *Client) Epoch() cluster.Epoch { return c.header.epoch }
 

@@ -80,7 +80,7 @@ type sessionState struct {
 	id, serial uint64
 	stream     stream.State
 	silent     time.Duration // of running, since the last packet
-	latest     clock.Time    // the highest stamp received, whose packet gave the route
+	latest     clock.Time    // the highest stamp received, whose packet gave the route; once it has ended, the id that it had
 	routeSize  uint8
 	route      [MaxRoute]byte
 }

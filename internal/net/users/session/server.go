@@ -103,6 +103,10 @@ func (s *Server) Receive(at clock.Time, route, packet []byte) {
 	if err != nil {
 		return
 	}
+	if h.purpose == leave && isDismissal(packet) {
+		s.dismiss(h.session)
+		return
+	}
 	p := s.find(h)
 	if p == nil && h.purpose == carry {
 		answer := header{unknown, h.session, h.serial, s.cfg.Boot, s.cfg.Epoch}
@@ -185,8 +189,27 @@ func (s *Server) drop(p *peer) {
 			c.abandon()
 		}
 	}
-	p.id = 0
+	if p.id != 0 {
+		p.id, p.latest = 0, clock.Time(p.id)
+	}
 	s.release(p)
+}
+
+// dismiss discards the session with that ID, even if it has ended.
+func (s *Server) dismiss(id uint64) {
+	for _, p := range s.peers {
+		if p != nil && id != 0 && (p.id == id || p.id == 0 && p.latest == clock.Time(id)) {
+			s.discard(p)
+		}
+	}
+}
+
+// discard is drop, but the services get no more input.
+func (s *Server) discard(p *peer) {
+	for _, c := range p.conns {
+		c.state.head, c.state.tail = 0, 0
+	}
+	s.drop(p)
 }
 
 // release frees the place of a session that has ended, once it has no connection.

@@ -59,3 +59,25 @@ func TestInputThatNobodyTakesKeepsNoPlaceForEver(t *testing.T) {
 	r.drip(0)
 	require.Zero(t, r.desktop.open)
 }
+
+func TestADismissalDropsTheInputThatWaits(t *testing.T) {
+	for name, left := range map[string]bool{"of a live session": false, "of one that has ended": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 16*mib)
+			ann, bob := r.client(), r.client()
+			r.write(r.mustDial(ann, "drip"), []byte("ann's"))
+			r.write(r.mustDial(bob, "drip"), []byte("bob's"))
+			r.run(time.Second)
+			r.dead[ann], r.dead[bob] = true, true
+			r.desktop.Receive(r.now, nil, bob.Farewell())
+			if left {
+				r.desktop.Receive(r.now, nil, ann.Farewell())
+			}
+			r.move()
+			r.drip(0)
+			r.desktop.Receive(r.now, nil, DismissalOf(ann.ID()))
+			require.Equal(t, "bob's", string(r.drip(100)))
+			require.Zero(t, r.desktop.open)
+		})
+	}
+}

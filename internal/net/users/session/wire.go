@@ -55,6 +55,9 @@ const (
 	advise                 // from a node on the way: see Advise
 )
 
+// dismissed follows the header of a leave that drops the session's input. Older desktops do not look for it.
+const dismissed = 1
+
 // A header starts each packet:
 //
 //	version  purpose  session  serial  boot  epoch
@@ -111,6 +114,11 @@ func IDOf(packet []byte) uint64 {
 func IsFarewell(packet []byte) bool {
 	h, _, err := decode(packet)
 	return err == nil && h.purpose == leave
+}
+
+func isDismissal(packet []byte) bool {
+	r := field.Reader{Rest: packet}
+	return decodeHeader(&r).purpose == leave && r.Err == nil && len(r.Rest) > 0 && r.Rest[0] == dismissed
 }
 
 // OnlyAcknowledges reports whether a packet has no data, and so will get no answer.
