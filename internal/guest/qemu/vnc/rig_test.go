@@ -87,6 +87,7 @@ type rig struct {
 	output bytes.Buffer
 	room   int
 	state  [session.StateSize]byte
+	ended  bool
 	closed bool
 
 	format   pixelFormat
@@ -124,7 +125,7 @@ func (r *rig) move(screen size) {
 
 func (r *rig) Input() []byte { return r.input }
 func (r *rig) Consume(n int) { r.input = r.input[n:] }
-func (r *rig) Ended() bool   { return false }
+func (r *rig) Ended() bool   { return r.ended }
 func (r *rig) Room() int     { return r.room }
 func (r *rig) Close()        { r.closed = true }
 func (r *rig) State() []byte { return r.state[:] }

@@ -91,6 +91,14 @@ func (v *viewer) serve() error {
 	return v.show(f)
 }
 
+// errIfEnded is for a message that is not whole yet.
+func (v *viewer) errIfEnded() error {
+	if v.conn.Ended() {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+
 // write sends all of a message or none.
 func (v *viewer) write(parts ...any) bool {
 	message := encode(parts...)
@@ -106,7 +114,7 @@ func (v *viewer) greet() (done bool, err error) {
 	input, next := v.conn.Input(), v.Stage+1
 	length := map[stage]int{theirVersion: len(version), theirSecurity: 1, theirInit: 1}[v.Stage]
 	if len(input) < length {
-		return false, nil
+		return false, v.errIfEnded()
 	}
 	var answer []any
 	switch said := string(input[:length]); {
@@ -144,7 +152,7 @@ func (v *viewer) obey(input []byte) (length int, err error) {
 	case length == 0 || length > 4*maxEncodings:
 		return 0, errProtocol
 	case len(input) < length:
-		return 0, nil
+		return 0, v.errIfEnded()
 	}
 	switch message := input[:length]; message[0] {
 	case setPixelFormat, setEncodings:

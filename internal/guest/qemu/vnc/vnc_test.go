@@ -127,3 +127,20 @@ func FuzzViewer(f *testing.F) {
 		})
 	})
 }
+
+func TestAViewerThatEndsInMidMessageIsClosed(t *testing.T) {
+	for name, greeted := range map[string]bool{"of the handshake": false, "of a key": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if greeted {
+				r.open()
+			}
+			r.send(uint8(keyEvent))
+			r.turn()
+			require.False(t, r.closed)
+			r.ended = true
+			r.turn()
+			require.True(t, r.closed)
+		})
+	}
+}

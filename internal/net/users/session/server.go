@@ -146,7 +146,7 @@ func (s *Server) find(h header) *peer {
 
 // admit opens a session, if there is a place for it.
 func (s *Server) admit(now clock.Time, id uint64) *peer {
-	if !slices.Contains(s.peers, nil) && !s.evict() {
+	if !slices.Contains(s.peers, nil) && !s.evict() && !s.evictEnded() {
 		return nil
 	}
 	i := slices.Index(s.peers, nil)
@@ -166,6 +166,28 @@ func (s *Server) evict() bool {
 	}
 	if victim != nil {
 		s.drop(victim)
+	}
+	return victim != nil
+}
+
+// evictEnded discards the ended session whose input has stood still for longest, if that is long enough.
+func (s *Server) evictEnded() bool {
+	var victim *peer
+	oldest := s.now.Add(-evictAfter)
+	for _, p := range s.peers {
+		if p.id != 0 {
+			continue
+		}
+		var progress clock.Time
+		for _, c := range p.conns {
+			progress = max(progress, c.since)
+		}
+		if progress <= oldest {
+			victim, oldest = p, progress
+		}
+	}
+	if victim != nil {
+		s.discard(victim)
 	}
 	return victim != nil
 }

@@ -81,3 +81,20 @@ func TestADismissalDropsTheInputThatWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsThatHaveLeftMakeWayOnceTheirInputStandsStill(t *testing.T) {
+	r := newRig(t, 1, 16*mib)
+	for range r.plan.sessions {
+		c := r.client()
+		r.write(r.mustDial(c, "drip"), []byte("unread"))
+		r.run(time.Second)
+		r.dead[c] = true
+		r.desktop.Receive(r.now, nil, c.Farewell())
+	}
+	r.drip(1)
+	_, err := r.dial(r.client(), "echo")
+	require.ErrorIs(t, err, ErrFull, "their input is still being taken")
+	r.run(evictAfter)
+	r.mustDial(r.client(), "echo")
+	require.Len(t, r.drip(1), r.plan.sessions-1, "only one has made way")
+}
