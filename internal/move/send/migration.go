@@ -28,6 +28,9 @@ type migration struct {
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
 func (m *migration) run(ctx, turn context.Context) error {
 	t, s := m.transfer, m.transfer.sender
+	if t.session != nil && t.goal.choosy && !t.choosy {
+		return context.Canceled // a copy ahead has become a drain's move, which its receiver learns only from a new hello
+	}
 	if s.tracker.follow(t.flow); t.session == nil {
 		s.mover.sizing.Wait(ctx)
 	}

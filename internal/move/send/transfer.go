@@ -27,6 +27,7 @@ type transfer struct {
 	detach     func() bool // lets the session outlast the transfer's context
 	id         uint64
 	takesDense bool           // as the receiver's welcome said
+	choosy     bool           // as the hello said
 	replicas   []cluster.Node // at the receiver
 	loading    bool           // the receiver has been asked to load the memory
 
@@ -158,7 +159,7 @@ func (t *transfer) connect(ctx, turn context.Context, load bool) (exact bool, er
 	}
 	context.AfterFunc(opened.Context(), cancel)
 	t.session, t.id, t.loading, t.replicas = opened, hello.Session, load, welcome.Replicas
-	t.takesDense = welcome.Dense
+	t.takesDense, t.choosy = welcome.Dense, hello.Choosy
 	if exact, err = s.mirror.Correct(turn, welcome.Roots, opened.Learn); errors.Is(err, errReplan) {
 		err = context.Canceled // a session cannot go on with a mirror that may be wrong
 	}
