@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -144,12 +145,16 @@ type Reboot struct {
 	Name  string
 	Epoch cluster.Epoch
 	Cause string
+	Since time.Time `cbor:",omitzero"` // when the host last held its lease, if the process ended while no daemon ran
 }
 
 func (c Reboot) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
 		if d.Started {
 			d.Outage = Stall{Ended: t.now, Cause: c.Cause, Rebooted: true}
+			if t.Guarded() && !c.Since.IsZero() && c.Since.Before(t.now) {
+				d.Outage.Ended = c.Since
+			}
 		}
 		d.renew(t.Index)
 		if !d.Stopped && !t.CanRun(d.Host.Node, d.Spec) {

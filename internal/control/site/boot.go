@@ -61,7 +61,11 @@ func (d *desktop) syncBoot() {
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && mayHaveRun && d.cfg.Stragglers > 0: // its process may be one of them
 	case needsProcess && mayHaveRun:
-		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"})
+		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
+		if rec.Term.Index < d.joined && !d.adopted {
+			reboot.Since = d.Agent.stopped
+		}
+		d.propose(reboot)
 	case rec.Started || d.creating:
 	case needsProcess && d.blank == nil && !d.ledger.CanRun(d.cfg.Self.Node, rec.Spec):
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch})

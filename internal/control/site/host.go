@@ -18,13 +18,14 @@ type host struct {
 	retiring guest.Control // its desktop has moved away
 	retireBy clock.Time
 	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
+	adopted  bool       // an earlier daemon left it a process
 }
 
 // adopt takes over the processes that an earlier daemon left and that the ledger has not revoked (X2).
 func (a *Agent) adopt() {
 	for _, m := range a.cfg.Adopted {
 		if d := a.desktop(m.Config().Desktop); d.mayHold(m.Epoch()) && d.machine == nil {
-			if d.machine = m; m.Paused() {
+			if d.machine, d.adopted = m, true; m.Paused() {
 				d.pausedBy = m.LeaseEnd().Add(-consensus.Lease)
 			}
 		} else {

@@ -102,6 +102,18 @@ func TestARebootsLengthCountsTheTimeWithoutAQuorum(t *testing.T) {
 			play(t, func(s stage) { require.InDelta(s, dark+soon, outage(s, crashed...), float64(soon)) })
 		})
 	}
+	t.Run("a process that ends with its daemon", func(t *testing.T) {
+		playOn(t, config{sites: []int{3}, failoverAfter: 2 * dark}, 1, func(s stage) {
+			s.stormy = true
+			s.run(soon)
+			process := s.d.running()
+			process.node.crashDaemon()
+			process.crash()
+			s.run(dark)
+			s.rest()
+			require.InDelta(s, dark, s.d.record.Stalls[len(s.d.record.Stalls)-1].Length, float64(soon))
+		})
+	})
 	for name, late := range map[string]time.Duration{"a host that returns after the others": soon, "a host that returns once it has been given up": 2 * large.failoverAfter} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, large, 1, func(s stage) {
