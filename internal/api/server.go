@@ -116,7 +116,8 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.recordNotes()
 	keys := s.newKeying(ctx)
 	defer keys.close()
-	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), connect.WithInterceptors(coder{}, newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
+	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage),
+		connect.WithInterceptors(coder{}, connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler))))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -61,29 +63,34 @@ func TestANodeThatLagsBuildsOnNoOldImage(t *testing.T) {
 func TestANodeThatLagsListsNothingOld(t *testing.T) {
 	w, site := newLag(t), string(north)
 	behind := w.behind
+	briefly := func() context.Context { // for longer than a lease, and than a site has to answer
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		t.Cleanup(cancel)
+		return ctx
+	}
 	claimsWhole := map[string]func() bool{
 		"images": func() bool {
-			answer, err := behind.ListImages(w.soon(), &apiv1.ListImagesRequest{Site: site})
+			answer, err := behind.ListImages(briefly(), &apiv1.ListImagesRequest{Site: site})
 			return err == nil && len(answer.GetUnreachableSites()) == 0
 		},
 		"desktops": func() bool {
-			answer, err := behind.ListDesktops(w.soon(), &apiv1.ListDesktopsRequest{Site: site})
+			answer, err := behind.ListDesktops(briefly(), &apiv1.ListDesktopsRequest{Site: site})
 			return err == nil && len(answer.GetUnreachableSites()) == 0
 		},
 		"a search": func() bool {
-			answer, err := behind.SearchDesktops(w.soon(), &apiv1.SearchDesktopsRequest{Site: site})
+			answer, err := behind.SearchDesktops(briefly(), &apiv1.SearchDesktopsRequest{Site: site})
 			return err == nil && len(answer.GetUnreachableSites()) == 0
 		},
 		"moves": func() bool {
-			answer, err := behind.ListMoves(w.soon(), &apiv1.ListMovesRequest{Site: site})
+			answer, err := behind.ListMoves(briefly(), &apiv1.ListMovesRequest{Site: site})
 			return err == nil && !slices.Contains(answer.GetUnreachableSites(), site)
 		},
 		"events": func() bool {
-			answer, err := behind.ListEvents(w.soon(), &apiv1.ListEventsRequest{Site: site})
+			answer, err := behind.ListEvents(briefly(), &apiv1.ListEventsRequest{Site: site})
 			return err == nil && len(answer.GetStaleSites()) == 0
 		},
 		"status": func() bool {
-			answer, err := behind.Status(w.soon(), &apiv1.StatusRequest{Site: site})
+			answer, err := behind.Status(briefly(), &apiv1.StatusRequest{Site: site})
 			return err == nil && answer.GetSites()[0].GetLeader() != ""
 		},
 	}
@@ -97,4 +104,27 @@ func TestANodeThatLagsListsNothingOld(t *testing.T) {
 		asking.Go(func() { assert.False(t, whole(), "%s passed an old ledger off as current", name) })
 	}
 	asking.Wait()
+}
+
+func TestAClientGoesOnFromANodeThatLosesItsQuorum(t *testing.T) {
+	l := newLag(t)
+	settings := l.admin
+	settings.API = []string{l.nodes[l.follower].APIListen, l.nodes[l.others(l.follower)[0]].APIListen}
+	both := func() *client.Client { // it reaches each node as if from that node's own machine
+		c := client.New(settings, client.WithDialer(func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			from := l.follower
+			if address != settings.API[0] {
+				from = l.others(l.follower)[0]
+			}
+			return l.links().Dial(ctx, from, protocol, address)
+		}))
+		t.Cleanup(c.Close)
+		return c
+	}
+	defer l.hit(l.links().IsolateNode, l.follower)()
+	listed, err := both().ListImages(l.soon(), &apiv1.ListImagesRequest{Site: string(north)})
+	require.NoError(t, err)
+	require.NotEmpty(t, listed.GetImages(), "while the node still had its lease")
+	_, err = both().CreateDesktop(l.soon(), &apiv1.CreateDesktopRequest{Name: "new", Image: l.image, Site: string(north), MemoryBytes: 16 << 20})
+	require.NoError(t, err, "once it has none")
 }
