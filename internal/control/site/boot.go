@@ -63,7 +63,7 @@ func (d *desktop) syncBoot() {
 	case needsProcess && mayHaveRun:
 		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
 		if rec.Term.Index < d.joined && !d.adopted {
-			reboot.Since = d.Agent.stopped
+			reboot.Since = d.stopped
 		}
 		d.propose(reboot)
 	case rec.Started || d.creating:
