@@ -218,6 +218,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
+| [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
@@ -229,6 +230,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that fell 1 MiB behind was disconnected |
 | [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
 | [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
+| [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
@@ -294,6 +296,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
 | [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
+| [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
 | [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
 | [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
@@ -324,6 +327,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [no-reset-after-guest-restart](bugs/no-reset-after-guest-restart.md) | A waiting connection hung after the guest restarted itself |
+| [node-down-holds-moves-inside](bugs/node-down-holds-moves-inside.md) | With a node of three down, a running desktop does not move inside its site |
 | [node-export-cuts-grown-disk](bugs/node-export-cuts-grown-disk.md) | `node export` cut a grown disk to its image's size |
 | [node-export-saves-half-replica](bugs/node-export-saves-half-replica.md) | `node export` passed a half-filled replica off as whole |
 | [node-export-takes-wrong-image](bugs/node-export-takes-wrong-image.md) | `node export --image` built a disk on any file |
@@ -382,6 +386,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
+| [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
@@ -407,8 +412,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-exit-looks-like-crash](bugs/slow-exit-looks-like-crash.md) | A power-off during a move could be taken for a crash |
 | [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
+| [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
+| [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
@@ -419,14 +426,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
 | [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
+| [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | Nothing said that a user who had lost their only desktop needs a new token |
+| [twin-outlives-upgrade](bugs/twin-outlives-upgrade.md) | A twin from an earlier release outlives the upgrade |
 | [twin-purge-ends-live-desktop](bugs/twin-purge-ends-live-desktop.md) | Deleting a stale twin destroyed the real desktop in its next move |
 | [two-old-disks-boot-unnoticed](bugs/two-old-disks-boot-unnoticed.md) | A disk that lacked writes could boot unnoticed |
 | [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
+| [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
 | [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |
