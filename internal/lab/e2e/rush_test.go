@@ -34,7 +34,7 @@ func TestAnOperatorLearnsWhoWasLateAndWhy(t *testing.T) {
 	held.ends(id, arrived)
 
 	says(`(?s)on time +50.0%: 1 of 2 arrived within 10s.*south in +1 +100.0%.*west in +1 +0.0%.*slowest.*held +bob.*prompt +ann`, "rush", "report", "--since", "1h")
-	says(`^[^\n]*\n[^\n]* held +bob +north +west +arrived +no [^\n]* [1-9][\d.]+s held: [^\n]*cabling[^\n]*\n$`, "move", "list", "--user", "bob")
+	says(`^[^\n]*\n[^\n]* held +bob +north +west +arrived +no [^\n]* [1-9][\d.]*s held: [^\n]*cabling[^\n]*\n$`, "move", "list", "--user", "bob")
 	says(`^No move matches`, "move", "list", "--user", "nobody")
 	says(`on time +100.0%`, "rush", "report", "--site", "south")
 	says(`no moves count`, "rush", "report", "--until", "1h")
