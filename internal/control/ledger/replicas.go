@@ -178,6 +178,9 @@ type Assign struct {
 	// Unsure means that too few replicas were read to rule out a later disk.
 	Unsure bool `cbor:",omitempty"`
 
+	// Spoiled means that a replica which was read is known to have lost writes, or to be a copy.
+	Spoiled bool `cbor:",omitempty"`
+
 	From store.Position `cbor:",omitzero"` // of Host's disk
 }
 
@@ -193,6 +196,9 @@ func (c Assign) apply(t *txn) error {
 		if d.Salvage || d.Leave.Epoch == d.Epoch {
 			if d.Floor, d.Leave = (store.Position{}), (Leave{}); t.Guarded() {
 				d.Salvaged = d.Epoch
+			}
+			if c.Spoiled { // the operator may have accepted only that one could be
+				t.noteCertainty(d, c.Certainty)
 			}
 		} else {
 			t.noteCertainty(d, c.Certainty)

@@ -98,8 +98,16 @@ func (e *task) assign() {
 	})
 	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
-		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(), From: f.positions[best]})
+		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
+			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), From: f.positions[best]})
 	}
+}
+
+// readSpoiled reports whether a replica has been read, and shows that it has gone back.
+func (e *task) readSpoiled(m cluster.Member) bool {
+	now := e.ledger.Member(m.Node)
+	p, read := e.failover.positions[now]
+	return read && now != m && (m.Incarnation == 0 || p.Compare(e.record.Floor) < 0 || e.failover.provenances[m.Node].Copied)
 }
 
 // certainty judges the replicas that have been read.
@@ -108,11 +116,11 @@ func (e *task) certainty() ledger.Certainty {
 	var listed, spoiled int
 	var sound []Provenance
 	for _, m := range rec.Replicas {
-		p, read := e.failover.positions[e.ledger.Member(m.Node)]
+		_, read := e.failover.positions[e.ledger.Member(m.Node)]
 		switch {
 		case read && e.ledger.Member(m.Node) == m:
 			listed++
-		case !read || m.Incarnation == 0 || p.Compare(rec.Floor) < 0 || e.failover.provenances[m.Node].Copied:
+		case !read || e.readSpoiled(m):
 			spoiled++
 		default:
 			sound = append(sound, e.failover.provenances[m.Node])

@@ -144,3 +144,25 @@ func TestRecoverGoesOnWithoutAMajorityOfVoters(t *testing.T) {
 		s.neverRebooted()
 	})
 }
+
+func TestARecoveryFromADiskThatIsKnownToBeSpoiledRaisesTheAlarm(t *testing.T) {
+	for _, spoiled := range []bool{false, true} {
+		play(t, func(s stage) {
+			s.stormy, s.d.idle = true, true
+			s.run(time.Second)
+			s.node("a/3").crash()
+			s.node("a/1").crash().heal()
+			off := s.node("a/2").crash()
+			if spoiled {
+				s.must(s.node("a/2").fs.RemoveAll(desktopsDir))
+			}
+			off.heal()
+			s.run(soon)
+			s.recoverAt("a/1")
+			s.run(soon)
+			s.permit("a/3")
+			s.failsOver("a")
+			require.Equal(s, spoiled, !s.record("a/1").Doubted.IsZero())
+		})
+	}
+}
