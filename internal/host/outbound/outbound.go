@@ -156,7 +156,7 @@ func (s server) serve(ctx context.Context, stream net.Conn) {
 	}
 	defer context.AfterFunc(ctx, abort)()
 	_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the relay meets any error
-	guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: abort, Sending: sending, Received: func(size int) error {
+	guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: abort, Outer: true, Sending: sending, Received: func(size int) error {
 		return await(ctx, func() bool { return s.Uplink(desktop, true, size) })
 	}}.Run()
 }

@@ -39,6 +39,7 @@ const (
 	idleDNS = 5 * time.Second
 
 	idleAnswered = 500 * time.Millisecond // if the name server has answered as often as it was asked
+	outerSlack   = 2 * time.Second        // more at the daemon's end
 )
 
 const (
@@ -66,6 +67,9 @@ type Relay struct {
 
 	// Sending and Received, unless they are nil, may hold up or refuse so many bytes on their way to Socket, and from it.
 	Sending, Received func(size int) error
+
+	// Outer is set at the daemon's end. That leaves it to the other to end an idle UDP flow, since a datagram may be on its way between them.
+	Outer bool
 
 	balance *balance
 }
@@ -206,6 +210,9 @@ func (r Relay) touch(sign int) {
 		idle = idleUDP
 	} else if sign != 0 && r.balance.surplus == 0 {
 		idle = idleAnswered
+	}
+	if r.Outer {
+		idle += outerSlack
 	}
 	_ = r.Socket.SetReadDeadline(time.Now().Add(idle)) // Read meets any error
 }

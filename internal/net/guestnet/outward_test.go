@@ -30,3 +30,11 @@ func TestALookupEndsSoonAfterItsLastAnswer(t *testing.T) {
 	r.touch(-1)
 	require.LessOrEqual(t, socket.left, idleAnswered)
 }
+
+func TestTheDaemonsEndOfALookupOutlastsTheGuests(t *testing.T) {
+	socket := new(timedSocket)
+	r := Relay{Request: Request{UDP: true, To: netip.AddrPortFrom(NameServer, dnsPort)}, Socket: socket, Outer: true, balance: new(balance)}
+	r.touch(1)
+	r.touch(-1)
+	require.Greater(t, socket.left, idleAnswered)
+}

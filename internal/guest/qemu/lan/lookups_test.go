@@ -3,8 +3,11 @@ package lan
 import (
 	"io"
 	"net"
+	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -48,4 +51,22 @@ func TestAConnectionThatIsMadeAsTheGuestStopsIsResetToo(t *testing.T) {
 	r.mu.Unlock()
 	_, err = io.ReadAll(conn)
 	require.ErrorContains(t, err, "reset")
+}
+
+func TestAFlowThatExpiresLosesNoDatagram(t *testing.T) {
+	near, other := net.Pipe()
+	defer near.Close()
+	waiting := true
+	f := expiringFlow{near, new(sync.Mutex), func() bool { return waiting }}
+	require.NoError(t, f.SetReadDeadline(time.Unix(1, 0)))
+	go func() { _, _ = io.WriteString(other, "?") }()
+	_, err := io.ReadFull(f, make([]byte, 1))
+	require.NoError(t, err, "it came just as the time ran out")
+
+	waiting = false
+	require.NoError(t, f.SetReadDeadline(time.Unix(1, 0)))
+	_, err = f.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	_, err = io.WriteString(other, "?")
+	require.ErrorIs(t, err, io.ErrClosedPipe, "the next begins a new flow")
 }

@@ -37,6 +37,7 @@ type router struct {
 	cfg     Config
 	room    *semaphore.Weighted // of flows
 	lookups *semaphore.Weighted // likewise
+	putting sync.Mutex          // see expiringFlow
 	refused sync.Map            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
 }
 
@@ -67,6 +68,10 @@ func (r *router) put(ip header.IPv4) {
 	to := guestnet.Addr(ip.DestinationAddress())
 	if to.IsMulticast() || ip.DestinationAddress() == header.IPv4Broadcast || ip.TransportProtocol() == header.ICMPv4ProtocolNumber && to != guestnet.Router {
 		return
+	}
+	if ip.TransportProtocol() == header.UDPProtocolNumber {
+		r.putting.Lock()
+		defer r.putting.Unlock()
 	}
 	r.Put(ip)
 }
@@ -137,7 +142,8 @@ func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuf
 		}
 		conn := gonet.NewUDPConn(&events, endpoint)
 		if stream := r.ask(q); stream != nil {
-			guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: func() { conn.Close() }}.Run()
+			socket := expiringFlow{conn, &r.putting, func() bool { return endpoint.Readiness(waiter.ReadableEvents) != 0 }}
+			guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: func() { conn.Close() }}.Run()
 			return
 		}
 		conn.Close()
