@@ -191,6 +191,13 @@ func TestAnErasureAtAnotherSiteCostsNoDiskInAReview(t *testing.T) {
 	require.NotEmpty(t, f.Doubts("a/1", name, specOf(name).ID), "it may have been a twin that was erased")
 }
 
+func TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.coldStart()
+	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
+	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(name).Presence) })
+}
+
 func TestATwinFromBeforeAnUpgradeIsGivenUp(t *testing.T) {
 	f, name := newReviewFixture(t)
 	f.Version = GuardedSince - 1
