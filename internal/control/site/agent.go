@@ -146,6 +146,7 @@ type Agent struct {
 	survey          *survey                  // nil unless one is under way
 
 	announceAlarm *loop.Alarm
+	announced     int // rounds, each of which tries the next node of a site
 	tokenAges     tokenAges
 	stalls        stallQueue
 	holdups       holdups

@@ -32,9 +32,10 @@ func (a *Agent) announceRevocations() {
 		return
 	}
 	_, leading := a.member.Leading()
+	a.announced++
 	for _, site := range slices.Sorted(maps.Keys(owed)) {
 		if all := a.withAges(owed[site]); leading {
-			a.sendSite(site, a.cfg.Rand.IntN(1<<16), Revoked{all[:min(len(all), maxRevocations)]})
+			a.sendSite(site, a.announced, Revoked{all[:min(len(all), maxRevocations)]})
 		}
 	}
 	a.announceAlarm.In(announceRepeat)

@@ -128,7 +128,7 @@ func TestAStandbysSiteFindsOutWhatBecameOfALostSitesDesktop(t *testing.T) {
 }
 
 func TestARecoveredSiteIsToldOfRevocationsAgain(t *testing.T) {
-	play(t, func(s stage) {
+	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, max(*plays, 32), func(s stage) {
 		s.stormy = true
 		s.command("c", ledger.Revoke{Revocations: []ledger.Revocation{{User: "lee", Before: wall(s.now)}}}) // as if b had confirmed it, in an entry that is lost
 		s.node("b/3").crash()
