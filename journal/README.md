@@ -310,6 +310,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [late-token-after-revoke](bugs/late-token-after-revoke.md) | A late token issue outlived a revocation |
 | [late-token-issue](bugs/late-token-issue.md) | A late token issue landed on a new desktop |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
+| [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that has left can outlive its token |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
 | [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
@@ -385,7 +386,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-folder-keeps-private-layer](bugs/restored-folder-keeps-private-layer.md) | A restored data folder brought back an erased desktop's private layer |
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
+| [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
+| [revocation-sent-to-dead-node](bugs/revocation-sent-to-dead-node.md) | A revocation was sent to a dead node five times running |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
@@ -405,6 +408,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [site-recover-doubles-names](bugs/site-recover-doubles-names.md) | Two desktops ran under one name |
 | [site-recover-hides-risk](bugs/site-recover-hides-risk.md) | The plan of `site recover` called desktops safe that lost writes |
 | [site-recover-runs-desktop-twice](bugs/site-recover-runs-desktop-twice.md) | After `site recover` at a site that was cut off, a desktop ran twice for good |
+| [site-recover-silent-loss](bugs/site-recover-silent-loss.md) | `site recover` booted from a spoiled disk without saying so |
 | [site-recover-strands-names](bugs/site-recover-strands-names.md) | Forgotten desktops could be neither recovered, deleted nor created |
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
