@@ -264,6 +264,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [ended-token-leaves-guest-waiting](bugs/ended-token-leaves-guest-waiting.md) | A guest's program waited for ever for a client that had been cut off |
 | [erase-repeat-refused](bugs/erase-repeat-refused.md) | An erasure whose answer was lost was reported as refused |
 | [erase-takes-layer-of-rollout](bugs/erase-takes-layer-of-rollout.md) | An erasure deleted the last copy of a layer that another site awaited |
+| [erased-namesake-stays-aside](bugs/erased-namesake-stays-aside.md) | An erased desktop's disk stays aside at a site that is half upgraded |
 | [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |

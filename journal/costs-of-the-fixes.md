@@ -21,3 +21,20 @@ driftdesk lab run freeze.toml --report out.json   # scenarios/freeze.toml with r
 Every move arrived, and no run had a violation. The third run of d07f534 wrote a third slower at depth 1. qemu-nbd was slowest in that run too, but by less, so the disk does not explain all of it. It was not repeated.
 
 cf2d4c0's copy of the experiment could not import its own image, so both sides used the later one. Virtual machines' freezes were not timed. The costs in availability are in each bug's file.
+
+## The later fixes
+
+cf2d4c0 and 5f5b314 ran in the same way.
+
+| | cf2d4c0 | 5f5b314 |
+|---|---|---|
+| 4 KiB writes a second at the guest's socket, depth 1 | 914, 1,033, 933 | 1,040, 961, 979 |
+| The same at depth 32 | 7,148, 8,923, 8,837 | 9,290, 8,714, 8,863 |
+| Through `disk serve`, depth 1 | 551, 706, 683 | 626, 606, 634 |
+| The same at depth 32 | 6,090, 7,589, 7,296 | 7,260, 6,960, 7,092 |
+| Median freeze of 50 writers' moves, ms | 147, 149, 151 | 145, 146, 147 |
+| Their longest | 179, 230, 239 | **291**, 201, 212 |
+| Median freeze of 10 readers' moves | 161, 159, 158 | 170, 154, 154 |
+| Their longest | 204, 253, 203 | 251, 218, 185 |
+
+Every move arrived, and no run had a violation. The runs of one commit differ by more than the two commits do. Virtual machines' freezes, and cutovers onto two replicas, were not timed.

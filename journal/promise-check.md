@@ -8,6 +8,9 @@ They used a checker that shares no code with the product, and `tools/audit`. See
 | cf2d4c0 | 27 | 3,533 | 472 | about 235,000 | Only by [emptied-store-spreads](bugs/emptied-store-spreads.md) |
 | f5e0698 to b9a6e9c | 8 | 2,164 | 239 | about 154,000 | None |
 | d07f534 to ee1ead6, some with half the nodes on cf2d4c0 | 17 | 4,998 | 573 | 366,338 | None |
+| 85fdd6e | 73 | 4,588 | 1,192 | 432,082 | None |
+| 5f5b314, with some twenty clusters at once | 44 | 1,043 | 418 | 132,930 | None |
+| 5f5b314, twelve of those runs on the same seeds, six at once | 12 | 2,923 | 509 | 227,049 | None |
 
 The faults included folders that were emptied, swapped and put back, the three recovery commands, `node remove`, resized disks and virtual machines.
 
@@ -15,16 +18,35 @@ The faults included folders that were emptied, swapped and put back, the three r
 
 - On cf2d4c0: [queued-move-refused](bugs/queued-move-refused.md), [removal-spends-failover-room](bugs/removal-spends-failover-room.md) and [power-cut-awaits-non-voter](bugs/power-cut-awaits-non-voter.md), which is open.
 - In the first fixes: [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md), [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md), [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) and [power-cut-holds-moves](bugs/power-cut-holds-moves.md).
-- P26, that a site with a node down takes moves, no longer holds for a site of three. It was given up to keep the freeze: see [two-replica-freeze](bugs/two-replica-freeze.md).
+- P26, that a site with a node down takes moves, was given up to keep the freeze, and [won back between sites](pairs.md).
+- On 85fdd6e: [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) and [held-move-says-arriving](bugs/held-move-says-arriving.md).
+- On 5f5b314: [erased-namesake-stays-aside](bugs/erased-namesake-stays-aside.md), which is open.
+
+## Time
+
+On eight cores of their own, three runs of faults around cutovers at 5f5b314 had no stop over 500 ms that spared the host, also with a node down. An audit of single faults there had no violation.
+
+The first run of 5f5b314 overloaded the other 24 cores, at a load of over 150. Eight runs ended on moves that had not finished in time, two met their own time limits, and freezes of 533 to 743 ms were seen. Moves that gave a reason were waiting for daemons that stood still.
+With six clusters at once, the same seeds had none of the unfinished moves, and two runs failed on the open bug above. Two others were not run again: twelve slow moves of P28 that did not all arrive in time, and an audit with a virtual machine and mixed releases, which had 19 waits and freezes of up to 1.5 s.
 
 ## What they do not show
 
-- **Time was not judged.** The machine's load was 75 to 510 on 32 cores. The audits had users' and disks' waits of 0.5 to 1.3 s, and two storms ended on moves that did not finish. Load is the likely cause, and that is not proved. So P11 and P25 are unsettled.
-- Three reports of a second owner were read as the audit's own late looks at a standby in its last round. No control page allowed two, and no counter repeated. It was a standby that was woken and filled: see [audit-late-looks](bugs/audit-late-looks.md).
-- The last run with virtual machines alone had one move. Two audits had a Linux guest too.
-- P6, P90 and P28's limits of time were not reached, and no run was of a commit after ee1ead6.
+- Waits on busy cores are not judged.
+- Three reports of a second owner before 85fdd6e were a standby that was woken and filled: see [audit-late-looks](bugs/audit-late-looks.md).
+- P65 and P90 were not reached, nor P28's limit of two hours. P62 and P63 were not reached at 5f5b314.
+
+## Scenarios and seeds
+
+| Run | Result |
+|---|---|
+| faults.toml at 85fdd6e, seed 31001 | 204 of 204 moves on time, no violation |
+| sick-disks.toml at 85fdd6e, seed 31002 | 160 of 160, no violation |
+| thirty.toml at 081d10f, seed 31003, on 8 cores | All 30 arrived, in 151 s at the median and 350 s at most, and the runaway was refused. **80 violations**; those that were printed were waits for a disk of 0.5 to 0.8 s as the moves began. The scenario is sized for 32 cores |
+| 8,000 seeds from 810000, near 0d0b718 | One failed: 814936, a freeze of 520 ms in a move inside a site. A peer crashed in it, and the source had had slow syncs. It was not traced further |
+
+Seeds 3024 and 3626 of `TestSeeds`, and 9012 of `TestFullSiteOutlivesOverlappingFaults`, fail too. In each a host's desktops are put back under its running daemon, and the reboot that must follow comes outside the second that the simulation allows for it. The allowance was not widened.
 
 ## The known bugs' scripts
 
-Of 97 runs at d07f534, 92 passed and none failed. Five could not be set up, and passed once adapted.
-Two of those now pass as written. `compare-move-refused-late` needs twice the `memory`, `older-site-erases-orphans` needs cf2d4c0 as its older release, and `site-recover-strands-names` must stop its desktop before it moves that into a site with a node down.
+Near 2da07fc, 95 of 100 runs passed under load. `boot-crowd-stalls-disks` failed there, with a write of 809 ms, and passed on cores of its own at 328791d, with 324 ms. Two were not run, since their checkout had been removed: `throttled-source-long-freeze` then passed at 328791d, and `rolling-restart-freezes-move` was not run again.
+Two cannot be set up as written. `compare-move-refused-late` needs twice the `memory`, and `older-site-erases-orphans` needs cf2d4c0 as its older release. Both passed at d07f534 once adapted.
