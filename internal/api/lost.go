@@ -92,6 +92,9 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 			found.addLoss(stakes, state, d, loss{gone: []cluster.Node{node}, present: state.Live})
 		}
 		aside = asideOn(state, node)
+		for _, c := range state.Asides[node] {
+			stakes.add(riskAside, c.ID)
+		}
 		for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return slices.Contains(e.Nodes, node) }) {
 			found.add(neverErased(node), e.Name)
 		}

@@ -26,6 +26,7 @@ const (
 	riskNode   = "node"   // it is locked out
 	riskDisk   = "disk"   // of a node: the site goes on without it
 	riskWrites = "writes" // of a desktop, by its ID
+	riskAside  = "aside"  // a desktop's disk that a node has set aside
 )
 
 func (r risks) add(words ...any) { r[strings.TrimSpace(fmt.Sprintln(words...))] = true }
@@ -39,6 +40,14 @@ func risksOf(list []string) risks {
 }
 
 func (r risks) list() []string { return slices.Sorted(maps.Keys(r)) }
+
+// shown is list for a caller to send back. It is never empty, since that would accept any plan.
+func (r risks) shown() []string {
+	if len(r) == 0 {
+		return []string{"nothing"}
+	}
+	return r.list()
+}
 
 func (r risks) within(accepted risks) bool {
 	for risk := range r {
@@ -104,13 +113,9 @@ func (m *memo[K, V]) forget(key K) {
 // A reading is one operator's look at the plan for one order.
 type reading struct{ operator, order string }
 
-// shown notes the plan that the caller is about to read. One with nothing to lose is no reason to go ahead, and so binds nothing.
+// shown notes the plan that the caller is about to read.
 func (s *server) shown(ctx context.Context, order string, p *plan) {
-	if key := (reading{callerOf(ctx).Name, order}); len(p.risks) > 0 {
-		s.readings.put(key, p.risks, readFor)
-	} else {
-		s.readings.forget(key)
-	}
+	s.readings.put(reading{callerOf(ctx).Name, order}, p.risks, readFor)
 }
 
 // errIfUnread refuses a plan that is worse than the one whose risks the caller has accepted, or else than the one that it last read here, if any.
@@ -130,7 +135,9 @@ func (s *server) errIfUnread(ctx context.Context, order string, p *plan, accepte
 }
 
 // carriedOut ends the caller's reading.
-func (s *server) carriedOut(ctx context.Context, order string) { s.shown(ctx, order, new(plan)) }
+func (s *server) carriedOut(ctx context.Context, order string) {
+	s.readings.forget(reading{callerOf(ctx).Name, order})
+}
 
 // applyNow is apply for an order that must not wait for a quorum to return. A leader that has just lost its own would keep the entry, so a barrier goes first.
 func (s *server) applyNow(ctx context.Context, c ledger.Command, subject string) error {

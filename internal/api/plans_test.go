@@ -38,6 +38,17 @@ func TestYesAcceptsNoMoreThanThePlanThatWasRead(t *testing.T) {
 	require.ErrorIs(t, new(server).errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), elsewhere), ledger.ErrOvertaken)
 }
 
+func TestAPlanThatGaveUpNothingAcceptsNoLoss(t *testing.T) {
+	s, ctx, harmless := new(server), context.WithValue(t.Context(), callerKey{}, caller{}), new(plan)
+	require.ErrorIs(t, new(server).errIfUnread(ctx, siteRecovery, planWithout("a/3"), harmless.risks.shown()), ledger.ErrOvertaken)
+	require.NoError(t, s.errIfUnread(ctx, siteRecovery, harmless, harmless.risks.shown()))
+
+	s.shown(ctx, siteRecovery, harmless)
+	require.ErrorIs(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/3"), nil), ledger.ErrOvertaken)
+	s.carriedOut(ctx, siteRecovery)
+	require.NoError(t, s.errIfUnread(ctx, siteRecovery, planWithout("a/1", "a/3"), nil), "a script reads no plan")
+}
+
 func TestAHostThatAMajorityMayHaveReplacedIsAtRisk(t *testing.T) {
 	require.Regexp(t, "keep their hosts, and may lose acknowledged writes", strings.Join(planWithout("a/1", "a/3").consequences, "\n"))
 	require.NotRegexp(t, "may lose acknowledged writes", strings.Join(planWithout("a/3").consequences, "\n"))

@@ -26,6 +26,7 @@ const (
 	acceptedFor = time.Minute
 
 	siteRecovery = "site recover"
+	siteVouching = "site recover --not-restored"
 )
 
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
@@ -36,14 +37,14 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	}
 	defer s.recovering.Unlock()
 	if q.GetNotRestored() && !q.GetConfirm() {
-		return s.vouch(ctx, nil)
+		return s.vouch(ctx, nil, nil)
 	} else if !q.GetConfirm() {
 		p, err := s.planRecovery(ctx)
 		if err != nil {
 			return nil, err
 		}
 		s.shown(ctx, siteRecovery, &p.plan)
-		return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.list()}, nil
+		return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.shown()}, nil
 	}
 	seen, err := parseRevision(q.GetSeen())
 	if seen == nil && err == nil {
@@ -58,7 +59,7 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		accepted = new(recovery)
 	}
 	if q.GetNotRestored() {
-		return s.vouch(ctx, accepted)
+		return s.vouch(ctx, accepted, q.GetAcceptedRisks())
 	}
 	if err := s.errIfUnread(ctx, siteRecovery, &accepted.plan, q.GetAcceptedRisks()); err != nil {
 		return nil, err
@@ -72,26 +73,37 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 }
 
 // vouch ends the wait for a review's answers (N5), if that is the review which was under way when the order was bound. With no plan it only says what it would do.
-func (s *server) vouch(ctx context.Context, accepted *recovery) (*apiv1.RecoverSiteResponse, error) {
-	var p plan
-	var waits, old bool
+func (s *server) vouch(ctx context.Context, accepted *recovery, read []string) (*apiv1.RecoverSiteResponse, error) {
+	p := &plan{risks: risks{}}
+	var waits bool
+	var review ledger.Review
 	err := s.read(func(state *ledger.State) {
-		if waits, old = state.Unconfirmed(), state.Directory.Review.Old; !waits {
+		if waits, review = state.Unconfirmed(), state.Directory.Review; !waits {
 			p.say("none: the site waits for no other to confirm its ledger")
 			return
 		}
+		p.risks.add("review", review.Round)
 		silent := enumerate(state.Directory.Awaited)
 		p.say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
 		p.say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
 	})
 	switch {
 	case err != nil:
-	case waits && old:
+	case waits && review.Old:
 		err = errorf(connect.CodeFailedPrecondition, "the ledger of site %s is known to have lost changes, so every other site must answer it or be declared lost", s.self.Site())
-	case waits && accepted != nil:
-		err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
+	case waits && review.Copied:
+		err = errorf(connect.CodeFailedPrecondition, "site %s has restarted on copies of its disks' files, as after a restore, so every other site must answer it or be declared lost", s.self.Site())
+	case accepted == nil:
+		s.shown(ctx, siteVouching, p)
+	default:
+		if err = s.errIfUnread(ctx, siteVouching, p, read); err == nil && waits {
+			err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
+		}
+		if err == nil {
+			s.carriedOut(ctx, siteVouching)
+		}
 	}
-	return &apiv1.RecoverSiteResponse{Consequences: p.consequences}, err
+	return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.shown()}, err
 }
 
 func (s *server) errRecovering() error {

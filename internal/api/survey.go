@@ -76,7 +76,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	} else if waited && state.Unconfirmed() {
 		alarm("since the whole site has restarted, moves away from it and some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return%s", enumerate(state.Directory.Awaited),
-			either(state.Directory.Review.Old, "", fmt.Sprintf(", or 'driftdesk site recover %s --not-restored' if no backup was put back here", state.Site)))
+			either(state.Directory.Review.Old || state.Directory.Review.Copied, "", fmt.Sprintf(", or 'driftdesk site recover %s --not-restored' if no backup was put back here", state.Site)))
 	} else if waited && (!state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded) {
 		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))

@@ -77,14 +77,41 @@ func (r *readings) put(order string, lines ...string) {
 	}
 }
 
+// A planned answer says what an order does.
+type planned interface {
+	GetRisks() []string
+	GetConsequences() []string
+}
+
+// byWords begins what is kept of a plan that names no risks, as those of the previous release do not. Its sentences follow.
+const byWords = "in these words"
+
+func gistOf(p planned) []string {
+	if risks := p.GetRisks(); len(risks) > 0 {
+		return risks
+	}
+	return append([]string{byWords}, p.GetConsequences()...)
+}
+
 // heldToPlan makes the call that shows an order's plan, or with yes the one that carries it out within the risks that were last shown.
-func heldToPlan[Answer interface{ GetRisks() []string }](cmd *cobra.Command, api *client.Client, order string, yes bool, call func(accepted []string) (Answer, error)) (Answer, error) {
+func heldToPlan[Answer planned](cmd *cobra.Command, api *client.Client, order string, yes bool, call func(confirm bool, accepted []string) (Answer, error)) (Answer, error) {
 	r := openReadings(cmd, api)
 	var accepted []string
 	if yes {
 		accepted = r.get(order)
 	}
-	answer, err := call(accepted)
+	if len(accepted) > 0 && accepted[0] == byWords {
+		now, err := call(false, nil)
+		if err != nil {
+			return now, err
+		}
+		if said := now.GetConsequences(); !slices.Equal(said, accepted[1:]) {
+			r.put(order, gistOf(now)...)
+			return now, exitf(exitRefused, "the plan has changed since you read it, so nothing was done; to accept it as it is now, repeat the command:\n  - %s", strings.Join(said, "\n  - "))
+		}
+		accepted = now.GetRisks()
+	}
+	answer, err := call(yes, accepted)
 	switch shown := client.PlanShown(err); {
 	case len(shown) > 0:
 		r.put(order, shown...)
@@ -92,7 +119,7 @@ func heldToPlan[Answer interface{ GetRisks() []string }](cmd *cobra.Command, api
 	case yes:
 		r.put(order)
 	default:
-		r.put(order, answer.GetRisks()...)
+		r.put(order, gistOf(answer)...)
 	}
 	return answer, err
 }
@@ -120,7 +147,7 @@ func momentOf(d *apiv1.LostDesktop) string {
 func rootOf(d *apiv1.LostDesktop) string { return "disk " + bestCheckpoint(d).GetRoot() }
 
 func (r lostReading) keep(lost []*apiv1.LostDesktop) {
-	var ids []string
+	ids := []string{""} // so that an empty list is kept too
 	for _, d := range lost {
 		r.put(r.desktop(d), momentOf(d), rootOf(d))
 		ids = append(ids, d.GetId())

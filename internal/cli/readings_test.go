@@ -20,6 +20,7 @@ type bereavedNode struct {
 	fakeNode
 	lost  []*apiv1.LostDesktop
 	risks []string
+	words []string
 	old   bool // it runs a release that has no revisions
 }
 
@@ -56,7 +57,7 @@ func (n *bereavedNode) GetRevision(context.Context, *apiv1.GetRevisionRequest) (
 
 func (n *bereavedNode) RecoverSite(_ context.Context, q *apiv1.RecoverSiteRequest) (answer *apiv1.RecoverSiteResponse, _ error) {
 	n.keep(q)
-	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks} })
+	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks, Consequences: n.words} })
 	if accepted := q.GetAcceptedRisks(); len(accepted) > 0 && len(accepted) < len(answer.GetRisks()) {
 		refusal := connect.NewError(connect.CodeFailedPrecondition, errors.New("the plan is worse"))
 		detail, err := connect.NewErrorDetail(&apiv1.Overtaken{Risks: answer.GetRisks()})
@@ -132,4 +133,28 @@ func TestSiteRecoverSendsThePlanThatWasRead(t *testing.T) {
 	require.Len(t, accepted(), 2, "the refusal has shown them")
 	succeed(t, "site recover harbor --yes")
 	require.Empty(t, accepted(), "a plan that was carried out binds nothing")
+}
+
+func TestAPlanOfThePreviousReleaseBindsByItsWords(t *testing.T) {
+	n := newBereavedNode(t)
+	confirmed := func() bool { return n.request().(*apiv1.RecoverSiteRequest).GetConfirm() }
+	n.set(func() { n.old, n.words = true, []string{"n3 may return later"} })
+	succeed(t, "site recover harbor")
+
+	n.set(func() { n.words = []string{"n2 and n3 are declared lost"} })
+	o := invoke(t.Context(), "site recover harbor --yes")
+	require.Equal(t, exitRefused, o.code)
+	require.Contains(t, o.stderr, "n2 and n3 are declared lost")
+	require.False(t, confirmed())
+	succeed(t, "site recover harbor --yes")
+	require.True(t, confirmed())
+}
+
+func TestAnEmptyListOfLostDesktopsAcceptsNone(t *testing.T) {
+	n := newBereavedNode(t)
+	succeed(t, "desktop recover")
+	n.set(func() { n.lost = []*apiv1.LostDesktop{lostAsOf("ann", 20)} })
+	require.Equal(t, exitRefused, invoke(t.Context(), "desktop recover --yes").code)
+	require.Nil(t, n.request())
+	succeed(t, "desktop recover --yes")
 }

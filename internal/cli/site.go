@@ -68,12 +68,12 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 			return err
 		}
 		order := fmt.Sprint("site recover ", node.Site(), either(*notRestored, " --not-restored", ""))
-		answer, err := heldToPlan(cmd, api, order, *yes, func(accepted []string) (*apiv1.RecoverSiteResponse, error) {
-			q := &apiv1.RecoverSiteRequest{Confirm: *yes, AcceptedRisks: accepted, NotRestored: *notRestored}
+		answer, err := heldToPlan(cmd, api, order, *yes, func(confirm bool, accepted []string) (*apiv1.RecoverSiteResponse, error) {
+			q := &apiv1.RecoverSiteRequest{Confirm: confirm, AcceptedRisks: accepted, NotRestored: *notRestored}
 			if err := client.Bind(cmd.Context(), api, q); err != nil {
 				return nil, err
 			}
-			if *yes && q.GetSeen() == "" && (*notRestored || len(accepted) > 0) { // it would ignore both
+			if confirm && q.GetSeen() == "" && (*notRestored || len(accepted) > 0) { // it would ignore both
 				return nil, exitf(exitRefused, "%s cannot hold --yes to what you asked, as it runs an earlier release or you are no admin: name another node, or read this one's plan first", node)
 			}
 			return api.RecoverSite(cmd.Context(), q)
@@ -101,8 +101,8 @@ A site that does not answer hears of it from the others, and desktops in doubt s
 	}
 	yes, output := yesFlag(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		answer, err := heldToPlan(cmd, api, "site declare-lost "+args[0], *yes, func(accepted []string) (*apiv1.DeclareLostResponse, error) {
-			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: *yes, AcceptedRisks: accepted})
+		answer, err := heldToPlan(cmd, api, "site declare-lost "+args[0], *yes, func(confirm bool, accepted []string) (*apiv1.DeclareLostResponse, error) {
+			return api.DeclareLost(cmd.Context(), &apiv1.DeclareLostRequest{Target: args[0], Confirm: confirm, AcceptedRisks: accepted})
 		})
 		if err != nil {
 			return err

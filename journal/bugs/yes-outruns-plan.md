@@ -10,6 +10,8 @@
 **Fix.** The command remembers the plan's risks in the user's cache folder, and sends them with `--yes`. A refusal carries the risks of the plan that it shows. `desktop recover` remembers each desktop's checkpoint, so a list of all binds a later command for one.
 A required token from the preview was rejected, since it would break every script that passes only `--yes`. The site's ledger cannot keep the plan, as it has no quorum then.
 
+A plan that gave up nothing was at first left out: see [harmless-plan-binds-nothing](harmless-plan-binds-nothing.md).
+
 **Cost.** A few small files for a week. A plan that was read on another machine binds only through the daemon that showed it, as before.
 
 **Test.** `TestSiteRecoverIsHeldToThePlanThatAnotherNodeShowed` on real nodes, `TestSiteRecoverSendsThePlanThatWasRead` and `TestDesktopRecoverIsHeldToThePlanThatWasRead`.

@@ -38,7 +38,7 @@ func NewCluster(t testing.TB) *Cluster {
 	return &Cluster{config.Client{Authority: authority.Trust(), Token: token}, t, authority}
 }
 
-// Add starts a node on loopback, which refuses any token but the one in Settings.
+// Add starts a node on loopback, which refuses any token but the one in Settings. It is ready, unless its handler has a method Ready that says otherwise.
 func (c *Cluster) Add(node cluster.Node, handler apiv1.DriftdeskServiceHandler) *httptest.Server {
 	identity, err := c.authority.Issue(node)
 	require.NoError(c.t, err)
@@ -47,6 +47,10 @@ func (c *Cluster) Add(node cluster.Node, handler apiv1.DriftdeskServiceHandler) 
 	server := httptest.NewUnstartedServer(console.Handler(tunnel.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != credential {
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New("bad token")))
+			return
+		}
+		if h, ok := handler.(interface{ Ready() bool }); ok && r.URL.Path == "/readyz" && !h.Ready() {
+			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		api.ServeHTTP(w, r)

@@ -181,10 +181,16 @@ type Assign struct {
 	// Spoiled means that a replica which was read is known to have lost writes, or to be a copy.
 	Spoiled bool `cbor:",omitempty"`
 
+	// Copied means that two of those are copies.
+	Copied bool `cbor:",omitempty"`
+
 	From store.Position `cbor:",omitzero"` // of Host's disk
 }
 
 func (c Assign) apply(t *txn) error {
+	if c.Copied {
+		t.distrust()
+	}
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		i := indexOf(d.Replicas, c.Host.Node)
 		if !d.Recovering() || d.Epoch != c.Epoch || d.Unlistings != c.Unlistings || i < 0 || !t.Live(c.Host) {

@@ -21,6 +21,9 @@ type Review struct {
 	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
 	Vouched bool `cbor:",omitempty"`
 
+	// Copied means that two of some desktop's replicas have come back as copies of their files, which no such word outweighs.
+	Copied bool `cbor:",omitempty"`
+
 	// Missing has the latest sighting here of each desktop that the ledger lacks.
 	// A site that had answered before one was added may know better, so all are asked Again.
 	Missing map[string]Sighting `cbor:",omitempty"`
@@ -59,12 +62,20 @@ func (c Vouch) apply(t *txn) error {
 	r := &t.Directory.Review
 	if r.Round == 0 {
 		return nil
-	} else if r.Round != c.Round || r.Old {
+	} else if r.Round != c.Round || r.Old || r.Copied {
 		return fmt.Errorf("the review of site %s %w: look at it again before you repeat the order", t.Site, ErrOvertaken)
 	}
 	r.Vouched = true
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) { d.Held = false })
 	return nil
+}
+
+// distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
+func (t *txn) distrust() {
+	if r := &t.Directory.Review; r.Round != 0 {
+		r.Copied, r.Vouched = true, false
+		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && !d.Held }, func(d *Desktop) { d.Held = true })
+	}
 }
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.

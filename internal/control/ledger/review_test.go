@@ -87,6 +87,18 @@ func TestAnOperatorVouchesForOneRestartUntilAnAnswerShowsOtherwise(t *testing.T)
 	require.False(t, f.Grants(own))
 }
 
+func TestCopiedReplicasOutweighAWordThatCameBeforeTheyWereRead(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.coldStart()
+	f.do(Vouch{f.Directory.Review.Round})
+	_ = Assign{Name: name, Copied: true}.apply(&txn{State: f.State}) // it counts even if it is stale
+	require.Error(t, f.ErrIfHeld(f.Desktop(name)))
+	require.False(t, f.Grants(f.nameOf(f.Site)))
+
+	f.coldStart()
+	require.ErrorIs(t, Vouch{f.Directory.Review.Round}.apply(&txn{State: f.State}), ErrOvertaken)
+}
+
 func TestAStaleTwinGivesWayAndWhatWasDoneToItReachesNobody(t *testing.T) {
 	for order, c := range map[string]func(string) Command{
 		"nothing": func(string) Command { return Barrier{} },

@@ -99,7 +99,7 @@ func (e *task) assign() {
 	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
-			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), From: f.positions[best]})
+			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
 	}
 }
 
@@ -108,6 +108,16 @@ func (e *task) readSpoiled(m cluster.Member) bool {
 	now := e.ledger.Member(m.Node)
 	p, read := e.failover.positions[now]
 	return read && now != m && (m.Incarnation == 0 || p.Compare(e.record.Floor) < 0 || e.failover.provenances[m.Node].Copied)
+}
+
+// copies counts the replicas that have come back as copies of their files.
+func (e *task) copies() (count int) {
+	for _, m := range e.record.Replicas {
+		if e.ledger.Member(m.Node) != m && e.failover.provenances[m.Node].Copied {
+			count++
+		}
+	}
+	return count
 }
 
 // certainty judges the replicas that have been read.

@@ -33,8 +33,12 @@ func TestALateSiteRecoverGivesUpNoOtherBlock(t *testing.T) {
 func TestSiteRecoverIsHeldToThePlanThatAnotherNodeShowed(t *testing.T) {
 	w := impatient(t, 3)
 	nodes := w.Nodes(north)
+	require.Contains(t, w.must("site", "recover", "north"), "none: ")
 	w.hit(w.Kill, nodes[2])
 	w.hit(w.Kill, nodes[:2]...)()
+	w.eventually(func(c *assert.CollectT) { // and a plan that gave up nothing accepts no loss
+		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--retry-for", "0s", "--yes").stderr, "gives up more")
+	})
 	w.eventually(func(c *assert.CollectT) {
 		assert.Contains(c, w.on(nodes[0]).run("site", "recover", string(nodes[0]), "--retry-for", "0s").stdout, string(nodes[2])+" may return later")
 	})

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,14 @@ func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
 	settings.API = append(settings.API, w.nodes["north/1"].APIListen)
 	api := client.New(settings)
 	defer api.Close()
+	w.eventually(func(c *assert.CollectT) { // a busy machine may keep north/1 from being ready for a moment
+		fresh := client.New(settings)
+		defer fresh.Close()
+		status, err := fresh.Status(w.soon(), &apiv1.StatusRequest{Site: string(south)})
+		require.NoError(c, err)
+		assert.Equal(c, "north/1", status.GetNode())
+		assert.Contains(c, strings.Join(status.GetSites()[0].GetAlarms(), "\n"), "south/1 is not in touch with a majority")
+	})
 	_, err := api.GetDesktop(w.soon(), show)
 	require.NoError(t, err)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
@@ -76,5 +77,21 @@ func TestAPowerCutThatOneNodeOutlastsRaisesNoAlarm(t *testing.T) {
 		s.powerCut("a", func(*node) {})
 		s.rest()
 		require.Zero(s, s.d.record.Doubted)
+	})
+}
+
+func TestAnOperatorsWordFreesNoDesktopOfASiteThatIsBackOnCopies(t *testing.T) {
+	play(t, func(s stage) {
+		s.command("a", ledger.SetPower{Name: s.d.name}) // so that the restore loses no write
+		s.rest()
+		s.powerCut("a", func(n *node) { n.w.copyBack(n.fs, n.fs.Snapshot(), dataDir) })
+		s.cut("c", "", bothWays)
+		s.run(2 * soon)
+		agent := s.node("a/1").daemon.agent
+		var refusal error
+		agent.Propose(ledger.Vouch{Round: agent.State().Directory.Review.Round}, func(err error) { refusal = err })
+		s.run(soon)
+		require.ErrorIs(s, refusal, ledger.ErrOvertaken)
+		require.True(s, s.record("a/1").Held)
 	})
 }
