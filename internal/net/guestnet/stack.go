@@ -1,7 +1,6 @@
 package guestnet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,21 +31,20 @@ const (
 
 	// queued is how many packets a Stack holds for the guest. It drops any more.
 	queued = 4096
-
-	// endsWithin is ample for the stack to act on a connection's last segment.
-	endsWithin = time.Second
 )
 
 // A Stack is gVisor's, for IPv4, with one interface whose packets its owner carries. It is safe for concurrent use.
 type Stack struct {
 	*stack.Stack
 	Link *channel.Endpoint
-	held atomic.Int32 // packets, by Put
+
+	mu   sync.Mutex
+	held map[stack.TransportEndpointID][]byte // see hold; nil for a SYN that is no longer wanted
 }
 
 // NewStack returns a stack with the address. Each of its TCP connections buffers so many bytes each way, and offers half of that as its window.
 func NewStack(address netip.Addr, bufferSize int) (*Stack, error) {
-	s := &Stack{Link: channel.New(queued, MTU, ""), Stack: stack.New(stack.Options{
+	s := &Stack{held: map[stack.TransportEndpointID][]byte{}, Link: channel.New(queued, MTU, ""), Stack: stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
 	})}
@@ -78,33 +76,9 @@ func Addr(a tcpip.Address) netip.Addr { return netip.AddrFrom4(a.As4()) }
 
 // Put gives the stack a copy of a packet from the guest.
 func (s *Stack) Put(packet []byte) {
-	if !s.reopens(packet) || s.held.Load() >= MaxFlows {
+	if !s.hold(packet) {
 		s.inject(packet)
-		return
 	}
-	s.held.Add(1)
-	go func(packet []byte) {
-		defer s.held.Add(-1)
-		for waited := time.Duration(0); waited < endsWithin && s.reopens(packet); waited += endsWithin / 200 {
-			time.Sleep(endsWithin / 200)
-		}
-		s.inject(packet)
-	}(bytes.Clone(packet))
-}
-
-// reopens reports whether a packet opens a connection between the same ports as one that the stack still has.
-// The old one's last segment may be waiting in its queue, and gVisor answers whatever waits behind that with a reset.
-func (s *Stack) reopens(ip header.IPv4) bool {
-	if !ip.IsValid(len(ip)) || ip.TransportProtocol() != header.TCPProtocolNumber || ip.FragmentOffset() != 0 {
-		return false
-	}
-	segment := header.TCP(ip.Payload())
-	if len(segment) < header.TCPMinimumSize || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck) != header.TCPFlagSyn {
-		return false
-	}
-	id := stack.TransportEndpointID{LocalAddress: ip.DestinationAddress(), LocalPort: segment.DestinationPort(), RemoteAddress: ip.SourceAddress(), RemotePort: segment.SourcePort()}
-	old, ok := s.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, NIC).(*tcp.Endpoint)
-	return ok && old.EndpointState() != tcp.StateListen && old.EndpointState() != tcp.StateSynRecv
 }
 
 func (s *Stack) inject(packet []byte) {
