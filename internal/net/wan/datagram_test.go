@@ -20,6 +20,8 @@ import (
 func TestEveryLaneDelivers(t *testing.T) {
 	bed := newTestbed(t, "a", "b")
 	a, b := bed.start("a/1"), bed.start("b/1")
+	connect(a, b, Control)
+	connect(a, b, Bulk)
 	for _, lane := range []Lane{Datagram, Relayed, Control, Bulk} {
 		a.Send("b/1", lane, make([]byte, MaxPayload+1))
 		a.Send("nowhere/1", lane, nil)

@@ -24,6 +24,9 @@ const (
 	// A connection has stalled when nothing is acknowledged for stallAfter, beyond two round trips.
 	stallAfter = 100 * time.Millisecond
 	stallPoll  = 50 * time.Millisecond
+
+	// Linux answers one probe of a closed window in 500 ms, and doubles the wait between its own. So a peer that is there is heard within this.
+	probesAnsweredWithin = 1500 * time.Millisecond
 )
 
 type laneSpec struct {
@@ -138,7 +141,13 @@ func (l *orderedLane) replaceWhenStalled(c *laneConn) {
 
 // stuck reports whether a connection is still waiting, at the same byte, for the peer's kernel and not for its program.
 func stuck(info *unix.TCPInfo, acked uint64) bool {
-	return info.Bytes_acked == acked && (info.Unacked > 0 && info.Snd_wnd > 0 || info.Probes > 0)
+	switch {
+	case info.Bytes_acked != acked:
+		return false
+	case info.Snd_wnd == 0:
+		return info.Probes > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond > probesAnsweredWithin
+	}
+	return info.Unacked > 0 || info.Probes > 0
 }
 
 func (l *orderedLane) peerAnswers(ctx context.Context) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,6 +17,7 @@ func TestLanesKeepOrder(t *testing.T) {
 	a, b := bed.start("a/1"), bed.start("a/2")
 	const count = 5000
 	for _, lane := range []Lane{Control, Bulk} {
+		connect(a, b, lane)
 		for i := range count {
 			a.Send("a/2", lane, fmt.Append(nil, i))
 		}
@@ -31,18 +33,33 @@ func TestControlCarriesALargeLedgerInsideASiteOnly(t *testing.T) {
 	bed := newTestbed(t, "a", "b")
 	a, b := bed.start("a/1"), bed.start("a/2")
 	ledger := randomBytes(3*MaxPayload + 1)
-	repeat(a, b, Control, "open") // a lane drops what it is given while a dial is slow
+	connect(a, b, Control)
 	a.Send("a/2", Control, ledger)
-	got := b.next().payload
-	for string(got) == "open" {
-		got = b.next().payload
-	}
-	require.True(t, bytes.Equal(ledger, got))
+	require.True(t, bytes.Equal(ledger, b.next().payload))
 
 	stranger, err := b.peer("b/1")
 	require.NoError(t, err)
 	_, err = readFrame(bytes.NewReader(binary.BigEndian.AppendUint32(nil, MaxPayload+1)), stranger.lanes[Control].largest)
 	require.ErrorIs(t, err, errSize)
+}
+
+func TestALaneLosesNothingWhileItsReaderIsBusy(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a")
+	a, b := bed.start("a/1"), bed.start("a/2")
+	connect(a, b, Bulk)
+	p, err := b.peer("a/1")
+	require.NoError(t, err)
+	const count = 6 // which is more than the sockets hold, and less than the outbox does
+	payload := randomBytes(MaxPayload)
+	p.lanes[Bulk].receiving.Lock()
+	for range count {
+		a.Send("a/2", Bulk, payload)
+	}
+	time.AfterFunc(2*probesAnsweredWithin, p.lanes[Bulk].receiving.Unlock)
+	for range count {
+		require.True(t, bytes.Equal(payload, b.next().payload))
+	}
 }
 
 func TestOlderConnectionCannotOvertake(t *testing.T) {

@@ -153,6 +153,15 @@ func repeat(from, to *testNode, lane Lane, payload string) {
 	}
 }
 
+// connect returns once a lane is open and empty. Until then it drops what it is given, if the dial is slow.
+func connect(from, to *testNode, lane Lane) {
+	repeat(from, to, lane, "open")
+	from.Send(to.self, lane, []byte("empty"))
+	for string(to.next().payload) != "empty" {
+		continue
+	}
+}
+
 func randomBytes(size int) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)

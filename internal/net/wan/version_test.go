@@ -86,6 +86,7 @@ func TestARemovedNodeIsLockedOutAndTold(t *testing.T) {
 	})
 	outcast, other := bed.start("a/2", speaking(Version-1)), bed.start("a/3")
 	open, _ := dialVersion(t, outcast, a)
+	connect(other, a, Control)
 
 	own.Set(cluster.Membership{Contacts: []cluster.Contact{contacts[0], contacts[2]}, Removed: contacts[1:2]})
 	for _, lane := range allLanes {
