@@ -1,13 +1,17 @@
-# The input of a client that has left can outlive its token
+# The input of a client that had left outlived its token
 
 **Found by** reading, while fixing [revoked-user-types-on](revoked-user-types-on.md).
 
-**Status** open.
+**How it showed.** A viewer sent thousands of keys and left. While the guest was still taking them, the desktop moved or its host's daemon restarted, and then the token was revoked. The rest of the keys were still typed.
 
-**How it shows.** A viewer sends thousands of keys and leaves. While the guest is still taking them, the desktop moves or its host's daemon restarts, and then the token is revoked. The rest of the keys are still typed.
+**Cause.** Only the host's daemon knew which token a session came by, and it learned that from the session's packets. A client that has left sends no more.
 
-**Cause.** Only the host's daemon knows which token a session came by, and it learns that from the session's packets. A client that has left sends no more.
+**Fix.** The host labels each session with its token's ID. The desktop keeps the label in its memory, and shows it to whichever host it has twice a second, while the session has connections.
+That also repeats a dismissal that was lost. A label that comes from a client is ignored.
 
-**What is left to try.** The desktop could keep each session's token, and tell a new host of it. That changes the memory that supervisors hand over, and what they say to their daemons. It has not been tried.
+Putting the token into the session's route needs no new packet, but a daemon of cf2d4c0 would take it for part of the gateway's name, and lose the desktop's first packets after a move.
 
-**Test.** `TestANewHostDismissesASessionWhoseClientHasLeft`.
+**Cost.** Up to four small packets a second for each session, between the daemon and the desktop's process. The labels take 256 bytes of a page that had them spare.
+A daemon or a supervisor of cf2d4c0 drops labels, so a session that only those have served has none.
+
+**Test.** `TestANewHostDismissesASessionWhoseClientHasLeft` and `TestADesktopShowsEachNewHostTheLabelsThatAHostGaveIt`.

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/guest/port"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
@@ -238,20 +236,4 @@ func TestAHostDismissesASessionWhoseClientLeftBeforeItsTokenEnded(t *testing.T) 
 	}
 	r.revoked.Store(source, true)
 	alice.expect(string(session.DismissalOf(7)))
-}
-
-func TestANewHostDismissesASessionWhoseClientHasLeft(t *testing.T) {
-	r := newRig(t)
-	alice, c := r.guest(source, 1), r.user()
-	for _, packet := range [][]byte{session.Advise(session.FarewellOf(7), 1), session.FarewellOf(7)} {
-		c.say(access.Carry, "", string(packet))
-		alice.expect(string(packet))
-	}
-	moved := r.guest(heir, 2)
-	r.revoked.Store(heir, true)
-	r.nodes[heir].dismiss()
-	moved.outside.Send(nil, []byte("nothing else came"))
-	_, got, err := moved.inside.Receive(new([port.BufferSize]byte))
-	require.NoError(t, err)
-	openbug.Shows(t, "left-input-outlives-token", func(t openbug.T) { require.Equal(t, session.DismissalOf(7), got) })
 }

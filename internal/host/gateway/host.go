@@ -27,8 +27,9 @@ type host struct {
 
 	bearers map[string][]bearer // the latest of each desktop, likewise
 
-	heirs  map[string]cluster.Node
-	passed map[pass]bool // since the last sweep
+	heirs    map[string]cluster.Node
+	passed   map[pass]bool   // since the last sweep
+	labelled map[bearer]bool // likewise
 }
 
 type pass struct {
@@ -37,13 +38,17 @@ type pass struct {
 }
 
 func newHost() host {
-	return host{guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{}, passed: map[pass]bool{}}
+	return host{
+		guests: map[string][]guest.Guest{}, bearers: map[string][]bearer{}, heirs: map[string]cluster.Node{},
+		passed: map[pass]bool{}, labelled: map[bearer]bool{},
+	}
 }
 
 func (h *host) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	clear(h.passed)
+	clear(h.labelled)
 }
 
 func (h *host) edit(f func()) {
@@ -68,7 +73,9 @@ func (g *Gateway) Carry(machine guest.Guest) {
 		if err != nil {
 			return
 		}
-		if channel, gateway, ok := decodeRoute(route); ok && clock.Now() < machine.LeaseEnd() { // it may have waited here while the node was paused
+		if b, ok := session.LabelOf(packet); ok {
+			h.edit(func() { h.remember(name, b) })
+		} else if channel, gateway, ok := decodeRoute(route); ok && clock.Now() < machine.LeaseEnd() { // it may have waited here while the node was paused
 			if rate := g.send(gateway, relay{kind: output, channel: channel, desktop: name, epoch: machine.Epoch(), body: packet}); rate > 0 {
 				machine.Port().Send(route, session.Advise(packet, rate))
 			}
@@ -109,12 +116,17 @@ func (g *Gateway) deliver(m relay) {
 		}
 		h.edit(func() { h.passed[key] = true })
 	}
+	var label []byte
 	if !farewell {
-		h.edit(func() { h.remember(m.desktop, bearer{session.IDOf(m.body), m.token}) })
+		if b, due := h.note(m); due {
+			label = b.Packet()
+		}
 	}
 	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {
-		machine.Port().Send(route, m.body)
+		if machine.Port().Send(route, m.body); label != nil {
+			machine.Port().Send(nil, label)
+		}
 	}
 	if heir != "" && m.kind == input && !slices.ContainsFunc(guests, func(m guest.Guest) bool { return !m.Paused() }) {
 		m.kind = copied

@@ -22,6 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -130,14 +131,18 @@ func (r *rig) guest(node cluster.Node, epoch cluster.Epoch) *puppet {
 	return p
 }
 
-// expect checks the guest's next packet, and returns its route.
+// expect checks the guest's next packet that is no label, and returns its route.
 func (p *puppet) expect(packet string) []byte {
 	p.Helper()
 	defer time.AfterFunc(patience, func() { p.inside.Close() }).Stop()
-	route, got, err := p.inside.Receive(new([port.BufferSize]byte))
-	require.NoError(p, err)
-	require.Equal(p, packet, string(got))
-	return route
+	for {
+		route, got, err := p.inside.Receive(new([port.BufferSize]byte))
+		require.NoError(p, err)
+		if _, isLabel := session.LabelOf(got); !isLabel {
+			require.Equal(p, packet, string(got))
+			return route
+		}
+	}
 }
 
 // A caller speaks to the entry's gateway, one datagram at a time.

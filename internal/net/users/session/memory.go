@@ -73,6 +73,7 @@ type table struct {
 	serial   uint64 // the last given out
 	wide     [maxWide]bool
 	sessions [maxSessions]sessionState
+	labels   [maxSessions]Label // each counts only while its session has that place
 }
 
 // A sessionState is free while it is all zeros. With no id it has ended, and only keeps connections that their client has left.

@@ -62,6 +62,8 @@ type datagram struct {
 
 // A rig is a desktop, its clients, and a network between them, on a simulated clock.
 type rig struct {
+	shown []Label // by the desktop to its host
+
 	t      require.TestingT
 	random *rand.Rand
 	now    clock.Time
@@ -104,7 +106,13 @@ func (r *rig) start(memory []byte) {
 	p := &process{memory: memory, skew: clock.Time(r.random.Int64N(int64(time.Second)))}
 	p.Server = NewServer(r.now+p.skew, ServerConfig{
 		Plan: r.plan, Memory: memory, Boot: r.boot, Epoch: r.epoch, Handler: services{&r.total},
-		Send: func(route, packet []byte) { r.post(route[0], packet, true) },
+		Send: func(route, packet []byte) {
+			if l, ok := LabelOf(packet); ok {
+				r.shown = append(r.shown, l)
+			} else {
+				r.post(route[0], packet, true)
+			}
+		},
 	})
 	r.desktop = p
 }

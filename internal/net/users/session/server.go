@@ -50,6 +50,7 @@ type Server struct {
 	conns    []Conn
 	open     int        // how many of them are in use
 	now      clock.Time // of the last Step
+	showAt   clock.Time // when the labels are next due
 	output   []byte     // of the Conn whose turn it is
 	outgoing [MaxPacket]byte
 }
@@ -105,6 +106,12 @@ func (s *Server) Receive(at clock.Time, route, packet []byte) {
 	}
 	if h.purpose == leave && isDismissal(packet) {
 		s.dismiss(h.session)
+		return
+	}
+	if h.purpose == label {
+		if l, ok := LabelOf(packet); ok && len(route) == 0 {
+			s.keepLabel(l)
+		}
 		return
 	}
 	p := s.find(h)
@@ -220,7 +227,7 @@ func (s *Server) drop(p *peer) {
 // dismiss discards the session with that ID, even if it has ended.
 func (s *Server) dismiss(id uint64) {
 	for _, p := range s.peers {
-		if p != nil && id != 0 && (p.id == id || p.id == 0 && p.latest == clock.Time(id)) {
+		if p.isOf(id) {
 			s.discard(p)
 		}
 	}
@@ -276,6 +283,7 @@ func (s *Server) accept(p *peer, f frame) bool {
 // Step serves the connections that are ready, and sends what is due. The desktop has run for elapsed since the last.
 func (s *Server) Step(now clock.Time, elapsed time.Duration) {
 	s.now = now
+	s.showLabels(now)
 	for _, p := range s.peers {
 		if p == nil {
 			continue

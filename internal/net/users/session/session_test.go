@@ -370,6 +370,7 @@ func FuzzEnds(f *testing.F) {
 	f.Add([]byte{byte(creditFrame), 1, 0xff, 0xff, 0xff, 0x7f})
 	f.Add([]byte{byte(openFrame), 1, 9, 'e', 'c', 'h', 'o'})
 	f.Add(new(stream.Packet).Append(header{session: 7}.append(nil)))
+	f.Add(Label{Session: 7}.Packet())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := newRig(t, 1, 2*mib)
 		c := r.client()
@@ -378,6 +379,9 @@ func FuzzEnds(f *testing.F) {
 		data = data[:min(len(data), stream.MaxRecord)]
 		for _, packet := range [][]byte{data, append(c.header.append(nil), data...)} {
 			r.desktop.Receive(r.now, []byte{0}, packet)
+			if l, ok := LabelOf(packet); ok {
+				r.desktop.Receive(r.now, nil, l.Packet()) // as from its host
+			}
 			c.Receive(r.now, packet)
 		}
 		c.take(data)

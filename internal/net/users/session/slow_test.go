@@ -98,3 +98,28 @@ func TestClientsThatHaveLeftMakeWayOnceTheirInputStandsStill(t *testing.T) {
 	r.mustDial(r.client(), "echo")
 	require.Len(t, r.drip(1), r.plan.sessions-1, "only one has made way")
 }
+
+func TestADesktopShowsEachNewHostTheLabelsThatAHostGaveIt(t *testing.T) {
+	r := newRig(t, 1, 16*mib)
+	ann := r.client()
+	r.write(r.mustDial(ann, "drip"), []byte("ann's"))
+	r.run(time.Second)
+	given := Label{ann.ID(), [20]byte{1}}
+	r.desktop.Receive(r.now, nil, given.Packet())
+	r.desktop.Receive(r.now, []byte{0}, Label{ann.ID(), [20]byte{2}}.Packet()) // a client's own word
+	r.dead[ann] = true
+	r.drip(0)
+	r.desktop.Receive(r.now, nil, ann.Farewell())
+	r.move()
+	r.shown = nil
+	r.run(3 * showEvery)
+	require.Greater(t, len(r.shown), 1, "a daemon that restarts needs it again")
+	require.Equal(t, []Label{given}, slices.Compact(r.shown))
+
+	require.Equal(t, "ann's", string(r.drip(100)))
+	r.shown = nil
+	r.run(time.Second)
+	r.mustDial(r.client(), "drip")
+	r.run(3 * showEvery)
+	require.Empty(t, r.shown, "the next session in that place has no label")
+}

@@ -53,6 +53,7 @@ const (
 	unknown                // from the desktop: it has no such session
 	refuse                 // from the desktop: it has no room for a session
 	advise                 // from a node on the way: see Advise
+	label                  // between the desktop and its host: see Label
 )
 
 // dismissed follows the header of a leave that drops the session's input. Older desktops do not look for it.
@@ -88,7 +89,7 @@ func decodeHeader(r *field.Reader) header {
 	if r.Number(version) != version {
 		r.Err = field.ErrMalformed
 	}
-	return header{purpose(r.Number(uint64(advise))), r.Number(anything), r.Number(anything), cluster.Epoch(r.Number(anything)), cluster.Epoch(r.Number(anything))}
+	return header{purpose(r.Number(uint64(label))), r.Number(anything), r.Number(anything), cluster.Epoch(r.Number(anything)), cluster.Epoch(r.Number(anything))}
 }
 
 func decode(packet []byte) (h header, p stream.Packet, err error) {
