@@ -130,7 +130,12 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	if err != nil {
 		return nil, err
 	}
-	if err := s.apply(ctx, revoke, q.GetUser()); err != nil {
+	if order := s.order(ctx, revoke, q.GetUser()); (q.GetSweep() != 0 || len(q.GetTellSites()) > 0) && s.hasRecorded(order.Event) {
+		err = s.commit(ctx, revoke) // a later round of one command
+	} else {
+		err = s.give(ctx, order)
+	}
+	if err != nil {
 		return nil, err
 	}
 	leasesEnd, answer := time.Now().Add(consensus.Lease*21/20), new(apiv1.RecordRevocationResponse) // with L2's margin
@@ -139,6 +144,18 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 	}
 	answer.Desktops, err = s.residents(ctx, &apiv1.ListDesktopsRequest{User: q.GetUser()})
 	return answer, err
+}
+
+// hasRecorded reports whether one of the site's latest orders is just like e.
+func (s *server) hasRecorded(e ledger.Event) (found bool) {
+	const latest = 1000
+	s.Site.Do(func() {
+		orders := s.Site.Agent.State().Events.Orders
+		found = slices.ContainsFunc(orders[max(len(orders)-latest, 0):], func(o ledger.Event) bool {
+			return o.Action == e.Action && o.Subject == e.Subject && o.By == e.By
+		})
+	})
+	return found
 }
 
 // allCaughtUp reports whether every node of this site that may hold a lease has every change that this one has.

@@ -1,13 +1,18 @@
-# Nothing said that a user who had lost their only desktop needs a new token
+# A token does not open a later desktop if its user had none for a moment
 
 **Found by** a tester.
 
-**How it showed.** A user's only desktop was deleted or given away, and their token did not open the next. The manual said that it would, and that `desktop assign` mends it. `token revoke` exited with 3 for a user whose only desktop was deleted.
+**Status** open.
 
-**Cause.** Tokens are kept in desktops' records, and a deletion or an assignment ends them there, as other pages of the manual promised.
+**How it shows.** A user's only desktop is deleted or given away, and they are then given another. Their token, which was not revoked and has not expired, does not open it. In the other order it does.
+The manual of cf2d4c0 said that a token opens the desktops that are given to its user later.
 
-**Fix.** That rule stays, since a token that has stopped working should not come back to life when its user's name is next used. The manual now agrees with itself, `desktop assign` says when the user needs a token, and `token revoke` succeeds for a user who has any desktop, even a deleted one.
+**Cause.** Tokens are kept only in desktops' records, and `assign` copies them from the user's other desktops.
 
-**Cost.** None.
+**What has been done.** `desktop assign` says when the user needs a token, and `token revoke` succeeds for a user whose only desktop is deleted. Neither is a fix.
+
+**What is left to try.** A site could keep the live tokens of a desktop that it deletes or gives away, for `assign`, `token list` and revocations to find. That has not been tried in code.
+The same manual said that `desktop delete` ends a desktop's tokens, so an operator may have relied on it to shut a leaver out. Kept tokens would let the leaver into the desktop of the next person with that name.
+A fix should therefore come with a way to say that a user has left.
 
 **Test.** The step of `TestUsersAndTheirTokens` that gives a desktop to another user.

@@ -15,7 +15,7 @@ That takes in the tokens of desktops that have left, which may now be at a site 
 | Each token lists the revocations that its issuer knew of | The same, and a site that is new or was upgraded late issues tokens that die when they travel. |
 | Correct the date by the clocks' offset at delivery | A clock that is set in between breaks it. |
 
-**Cost.** Doubt ends a token: a replacement that was issued at the silent site is lost if the daemons forget its age by restarting, or if it came within 5% of the wait. [Another fix](sweep-ends-replacement-token.md) covers one that has changed site. The record of a desktop that has left keeps up to eight IDs.
+**Cost.** Doubt ends a token: a replacement that was issued at the silent site is lost if [all its daemons restart at once](sweep-forgets-token-age.md), or if it came within 5% of the wait. [Another fix](sweep-ends-replacement-token.md) covers one that has changed site. The record of a desktop that has left keeps up to eight IDs.
 An order that is itself over three seconds late still dates itself by the node that gave its revision, which matters only if it then reaches another node.
 
 **Test.** `TestRevokingAUsersTokensAtASiteWhoseClockIsAhead`, `TestASweepReachesADesktopThatHasLeft` and `TestADesktopFromASiteThatMissedASweepHasNoLiveToken`.

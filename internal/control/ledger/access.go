@@ -40,6 +40,9 @@ type Token struct {
 	Issued   time.Time
 	IssuedBy string
 	Revoked  bool `cbor:",omitempty"`
+
+	// After lists sweeps that its site had heard of when it was issued, and which so spare it. The slice is never changed.
+	After []uint64 `cbor:",omitempty"`
 }
 
 // Live reports whether the token has been neither revoked nor outlived.
@@ -188,7 +191,7 @@ func (c AddToken) apply(t *txn) error {
 		if d.User != c.User {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrOtherUser)
 		}
-		token := Token{ID: c.ID, Issued: t.now, IssuedBy: c.By}
+		token := Token{ID: c.ID, Issued: t.now, IssuedBy: c.By, After: t.owedSweeps(c.User)}
 		if before := t.Revoked.Users[c.User]; !token.Issued.After(before) { // it came earlier, whatever the clocks say
 			token.Issued = before.Add(time.Nanosecond)
 		}

@@ -30,3 +30,18 @@ func TestALateListOfTokensOpensOnlyWhatItShould(t *testing.T) {
 	require.Empty(t, f.ToAsk(f.Desktop("ann")))
 	require.ErrorIs(t, f.try(answer), ErrStale, "a deletion ends all tokens")
 }
+
+func TestATokenThatWasIssuedAfterASweepWasHeardNeedsNoAge(t *testing.T) {
+	f := newFixture(t, 3).upgraded()
+	f.create("ann")
+	f.do(SetUser{Name: "ann", User: "lee"})
+	before, after := pki.TokenID{1}, pki.TokenID{2}
+	first, second := Sweep{ID: 1, User: "lee"}, Sweep{ID: 2, User: "lee"}
+	f.do(AddToken{Name: "ann", User: "lee", ID: before})
+	f.do(Revoke{Revocations: []Revocation{{Sweep: first}}, Tell: []cluster.Site{"c"}})
+	for _, id := range []pki.TokenID{before, after} { // the first is a repeat
+		f.do(AddToken{Name: "ann", User: "lee", ID: id})
+	}
+	require.Equal(t, []pki.TokenID{before}, f.Sweepable(first))
+	require.Equal(t, []pki.TokenID{before, after}, f.Sweepable(second))
+}

@@ -25,23 +25,43 @@ type Departed struct {
 	Tokens []pki.TokenID
 }
 
-func (a *Access) unrevoked() (ids []pki.TokenID) {
+// maxAfter bounds Token.After.
+const maxAfter = 4
+
+// owedSweeps returns the latest sweeps of a user's tokens that other sites have yet to hear of.
+func (s *State) owedSweeps(user string) (ids []uint64) {
+	for _, site := range slices.Sorted(maps.Keys(s.Revoked.Owed)) {
+		for _, r := range s.Revoked.Owed[site] {
+			if r.Sweep.ID != 0 && r.Sweep.User == user && !slices.Contains(ids, r.Sweep.ID) && s.Guarded() {
+				ids = append(ids, r.Sweep.ID)
+			}
+		}
+	}
+	return keepLast(ids, maxAfter)
+}
+
+// Unrevoked returns the tokens that have not been revoked.
+func (a *Access) Unrevoked() []pki.TokenID { return a.exposed(Sweep{}) }
+
+// exposed returns those of them that are not known to come after the sweep.
+func (a *Access) exposed(sweep Sweep) (ids []pki.TokenID) {
 	for _, token := range a.Tokens {
-		if !token.Revoked {
+		if !token.Revoked && !slices.Contains(token.After, sweep.ID) {
 			ids = append(ids, token.ID)
 		}
 	}
 	return ids
 }
 
-// Sweepable returns the user's tokens that are not known to be revoked, on desktops that are here, are arriving or have left.
-func (s *State) Sweepable(user string) (ids []pki.TokenID) {
+// Sweepable returns the tokens that a sweep may end, on desktops that are here, are arriving or have left.
+func (s *State) Sweepable(sweep Sweep) (ids []pki.TokenID) {
+	user := sweep.User
 	for _, d := range s.Desktops {
 		if d.User == user {
-			ids = append(ids, d.unrevoked()...)
+			ids = append(ids, d.exposed(sweep)...)
 		}
 		if a := d.Attempt; a.Inbound() && a.History.User == user {
-			ids = append(ids, a.History.unrevoked()...)
+			ids = append(ids, a.History.exposed(sweep)...)
 		}
 		if d.Departed.User == user {
 			ids = append(ids, d.Departed.Tokens...)
@@ -95,8 +115,8 @@ func (t *txn) forgetSweeps() {
 func (t *txn) followTokens(old, d *Desktop) {
 	switch was, is := old.Presence == Resident, d.Presence == Resident; {
 	case !t.Guarded() || was == is:
-	case was && d.Presence == Away && len(old.unrevoked()) > 0:
-		d.Departed = Departed{old.User, old.unrevoked()}
+	case was && d.Presence == Away && len(old.Unrevoked()) > 0:
+		d.Departed = Departed{old.User, old.Unrevoked()}
 	case is:
 		d.Departed = Departed{}
 		if _, unswept := t.Revoked.Unswept[unsweptKey(old.Site, d.User)]; unswept && old.Recovery != nil {

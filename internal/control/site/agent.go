@@ -408,6 +408,7 @@ func (a *Agent) changed(names []string) {
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.adopt()
 		a.sweep()
+		a.recallAges()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
@@ -417,6 +418,7 @@ func (a *Agent) changed(names []string) {
 			a.desktop(name).reconcile()
 		}
 		a.runTask(name)
+		a.followAges(record)
 		a.cfg.Changed(record)
 	}
 	a.inherits = false

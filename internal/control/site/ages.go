@@ -9,7 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
-// A node that is about to sweep a token of unknown age asks all others this often, and waits this long after each time.
+// A node asks for the ages that it lacks this often, and waits this long after each time.
 const (
 	ageQuestions = 3
 	ageWait      = 500 * time.Millisecond
@@ -36,8 +36,8 @@ func (a *Agent) ageless(news []ledger.Revocation) (ids []pki.TokenID) {
 		if !a.isNewSweep(r) {
 			continue
 		}
-		for _, id := range a.ledger.Sweepable(r.Sweep.User) {
-			if _, known := a.tokenAges.issuedAfter[id]; !known && !slices.Contains(ids, id) {
+		for _, id := range a.ledger.Sweepable(r.Sweep) {
+			if a.lacksAge(id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}
@@ -45,8 +45,37 @@ func (a *Agent) ageless(news []ledger.Revocation) (ids []pki.TokenID) {
 	return ids
 }
 
-// learnAges asks every node about the tokens, and calls done when the answers have had their time.
-func (a *Agent) learnAges(ids []pki.TokenID, done func()) {
+// recallAges has a daemon that has just started ask its neighbours about the site's tokens, so that restarts in turn lose no age.
+func (a *Agent) recallAges() {
+	var ids []pki.TokenID
+	for _, name := range a.ledger.Names() {
+		d := a.ledger.Desktop(name)
+		ids = append(append(ids, d.Departed.Tokens...), d.Unrevoked()...)
+	}
+	a.fetchAges(ids, a.site())
+}
+
+// followAges asks the site from which a desktop arrives about its tokens, since that site may be silent by the time of a sweep.
+func (a *Agent) followAges(d *ledger.Desktop) {
+	if in := d.Attempt; in.Inbound() && in.Index == a.ledger.Index && in.From.Node.Site() != a.site() {
+		a.fetchAges(in.History.Unrevoked(), in.From.Node.Site())
+	}
+}
+
+// fetchAges waits a little first, which keeps its messages out of a move's freeze.
+func (a *Agent) fetchAges(ids []pki.TokenID, from cluster.Site) {
+	if a.ledger.Guarded() && slices.ContainsFunc(ids, a.lacksAge) {
+		a.cfg.Loop.After(ageWait, func() { a.learnAges(ids, []cluster.Site{from}, func() {}) })
+	}
+}
+
+func (a *Agent) lacksAge(id pki.TokenID) bool {
+	_, known := a.tokenAges.issuedAfter[id]
+	return !known
+}
+
+// learnAges asks the sites' nodes about the tokens, and calls done when the answers have had their time.
+func (a *Agent) learnAges(ids []pki.TokenID, sites []cluster.Site, done func()) {
 	nonce := a.cfg.Rand.Uint64()
 	a.tokenAges.askedAt[nonce] = a.now()
 	var ask func(left int)
@@ -56,9 +85,10 @@ func (a *Agent) learnAges(ids []pki.TokenID, done func()) {
 			done()
 			return
 		}
-		for _, site := range a.cfg.Roster.Sites() {
+		lacking := slices.DeleteFunc(slices.Clone(ids), func(id pki.TokenID) bool { return !a.lacksAge(id) })
+		for _, site := range sites {
 			for _, node := range a.cfg.Roster.Nodes(site) {
-				for some := range slices.Chunk(ids, ledger.MaxTokens*4) {
+				for some := range slices.Chunk(lacking, ledger.MaxTokens*4) {
 					a.Send(node, AskAges{nonce, some})
 				}
 			}

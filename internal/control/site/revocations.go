@@ -65,7 +65,7 @@ func (a *Agent) hearRevocations(from cluster.Node, msg Revoked, came clock.Time,
 	ended, swept := a.sweptTokens(msg.Revocations, came)
 	if ids := slices.DeleteFunc(a.ageless(msg.Revocations), func(id pki.TokenID) bool { return slices.Contains(asked, id) }); swept && len(ids) > 0 {
 		ended, swept = slices.DeleteFunc(ended, func(r ledger.Revocation) bool { return slices.Contains(ids, r.Token) }), false
-		a.learnAges(ids, func() { a.hearRevocations(from, msg, came, slices.Concat(asked, ids)) })
+		a.learnAges(ids, a.cfg.Roster.Sites(), func() { a.hearRevocations(from, msg, came, slices.Concat(asked, ids)) })
 	}
 	if len(ended) > 0 {
 		a.Propose(ledger.Revoke{Revocations: ended, Tell: a.cfg.Roster.Sites()}, nil)

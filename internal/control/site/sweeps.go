@@ -12,7 +12,7 @@ import (
 )
 
 // tokenAges orders tokens and sweeps as leases are judged: by how much time has passed on each node, and never by the date.
-// A daemon that restarts forgets them, and so may end a token that it could have spared, but never the reverse.
+// They last while any daemon that knows them does. Without them a sweep may end a token that it could have spared, but never the reverse.
 type tokenAges struct {
 	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue, or has asked about
 	askedAt     map[uint64]clock.Time      // of the open questions about ages, by nonce
@@ -81,7 +81,7 @@ func (a *Agent) sweptTokens(news []ledger.Revocation, came clock.Time) (ended []
 		if a.freshness() < given {
 			return nil, false
 		}
-		for _, id := range a.ledger.Sweepable(r.Sweep.User) {
+		for _, id := range a.ledger.Sweepable(r.Sweep) {
 			if after, known := a.tokenAges.issuedAfter[id]; !known || after < given {
 				ended = append(ended, ledger.Revocation{Token: id})
 			}

@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -184,6 +185,7 @@ func revokingCuts(w *world) {
 	w.must("token", "revoke", ann)
 	w.cut(second)
 	honest.quits("your token has been revoked")
+	require.Equal(w.t, 2, strings.Count(w.must("events", "--site", "south", "--subject", ann), "token.revoke"), "one for each command")
 	renewed, _ := w.issue(ann, desk)
 	renewed.connect("anns", "--follow=false").dial()
 	require.Contains(w.t, w.fails(refused, "token", "revoke", "nobody"), "no desktop lists a token")
@@ -215,7 +217,11 @@ func assigningCuts(w *world) {
 	require.Regexp(w.t, "recovered .* ask for a new token", c.said())
 	require.NotContains(w.t, c.said(), "revoked")
 	second.connect("shared", "--follow=false").dial()
+	w.must("desktop", "assign", "bobs", "--user", ann)
+	shown := first.run("desktop", "show", "bobs")
+	openbug.Shows(w.t, "token-misses-replacement-desktop", func(t openbug.T) { require.Zero(t, shown.code, shown.stderr) })
 	require.Contains(w.t, w.must("desktop", "assign", "shared", "--user", ann), "needs a new token")
+	w.must("desktop", "assign", "bobs", "--user", bob)
 	w.must("desktop", "delete", "shared")
 	require.Equal(w.t, ann+" has no tokens\n", w.must("token", "revoke", ann))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -160,21 +162,79 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 
 func TestASweepSparesAReplacementThatCameFromAnotherSite(t *testing.T) {
 	play(t, func(s stage) {
-		s.run(soon) // for the new sites to compare their ledgers
-		fromA, fromB := s.cut("a", "c", bothWays), s.cut("b", "c", bothWays)
-		old := s.issueAtA()
-		s.revokeAll("c", "a", "b")
-		s.run(10 * time.Second)
-		replacement := s.issueAtA()
+		old, replacement, heal := s.replaceAtA()
 		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
 		s.runsOn("b", 2*soon)
 		s.run(soon)
-		fromA.heal()
-		fromB.heal()
+		heal()
 		s.until("both have heard", 3*soon, func() bool {
 			return s.record("b/1").Standing(old) == ledger.Banned && len(s.node("c/1").daemon.agent.State().Revoked.Owed) == 0
 		})
 		s.run(soon)
 		require.Equal(s, ledger.Welcome, s.record("b/1").Standing(replacement))
+	})
+}
+
+// replaceAtA has site c revoke ann's tokens while it is cut off, and site a issue her another. The function that it returns ends the cut.
+func (s stage) replaceAtA() (old, replacement pki.TokenID, heal func()) {
+	s.run(soon) // for the new sites to compare their ledgers
+	fromA, fromB := s.cut("a", "c", bothWays), s.cut("b", "c", bothWays)
+	old = s.issueAtA()
+	s.revokeAll("c", "a", "b")
+	s.run(10 * time.Second)
+	return old, s.issueAtA(), func() { fromA.heal(); fromB.heal() }
+}
+
+// spares waits until the node's site has acted on the sweep of revokeAll, and reports whether the replacement outlived the old token.
+func (s stage) spares(at cluster.Node, old, replacement pki.TokenID) bool {
+	s.until("the sweep is heard", 3*soon, func() bool { return s.node(at).daemon.agent.State().HasSwept(ledger.Sweep{ID: 1}) })
+	s.run(soon)
+	require.Equal(s, ledger.Banned, s.record(at).Standing(old))
+	return s.record(at).Standing(replacement) == ledger.Welcome
+}
+
+// restartDaemons kills the daemons together, and waits until they serve again.
+func (s stage) restartDaemons(nodes ...*node) {
+	var faults []*fault
+	for _, n := range nodes {
+		faults = append(faults, n.crashDaemon())
+	}
+	for _, f := range faults {
+		f.heal()
+	}
+	s.until("they serve", 3*soon, func() bool { return !slices.ContainsFunc(nodes, func(n *node) bool { return !n.serving() }) })
+	s.run(2 * time.Second)
+}
+
+func TestASweepSparesAReplacementWhoseIssuerIsSilent(t *testing.T) {
+	playOnce(t, func(s stage) {
+		old, replacement, heal := s.replaceAtA()
+		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
+		s.runsOn("b", 2*soon)
+		s.run(soon)
+		s.cut("a", "b", bothWays)
+		heal()
+		require.True(s, s.spares("b/1", old, replacement))
+	})
+}
+
+func TestASweepSparesAReplacementAfterRestartsInTurn(t *testing.T) {
+	playOnce(t, func(s stage) {
+		old, replacement, heal := s.replaceAtA()
+		for _, n := range s.site("a") {
+			s.restartDaemons(n)
+		}
+		heal()
+		require.True(s, s.spares("a/1", old, replacement))
+	})
+}
+
+func TestASweepSparesAReplacementAfterItsWholeSiteHasRestarted(t *testing.T) {
+	playOnce(t, func(s stage) {
+		old, replacement, heal := s.replaceAtA()
+		s.restartDaemons(s.site("a")...)
+		heal()
+		spared := s.spares("a/1", old, replacement)
+		openbug.Shows(t, "sweep-forgets-token-age", func(t openbug.T) { require.True(t, spared) })
 	})
 }
