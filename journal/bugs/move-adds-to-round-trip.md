@@ -1,6 +1,6 @@
-# A move added over 500 ms to a user's round trip on busy cores
+# A move can add over 500 ms to a user's round trip
 
-**Status** explained. It needs cores that others have taken, which the promise excludes.
+**Status** open. Busy cores only made the freeze long: any long freeze will do, even one that keeps its own promise.
 
 **Found by** the review of cf2d4c0, in the journal: 4 of 19 runs of `TestRedisClientsRunThroughTwentyMoves` on two shared cores had one such move, with some 300 ms that the freeze did not account for.
 
@@ -22,6 +22,14 @@ With five loops, pauses lasted up to 557 ms, and a request took up to 437 ms whi
 
 The first two make the 300 ms. With the freezes of 238 and 276 ms that busy cores gave, they pass 500 ms.
 
-**Fix.** None. No timer or lock of a node was found to hold a packet. A client could open a channel to the new host during the pause, which would save up to 160 ms. That was not built.
+A simulation of the stream's two ends, with 2% loss and 2,000 moves in each cell, gives the most that a move adds:
 
-**Test.** `TestRedisClientsRunThroughTwentyMoves` holds each move to 500 ms. No test shows the excess every time, so none is expected to fail.
+| Freeze | Straight to the new host | Through the old site |
+|---|---|---|
+| 300 ms | 341 ms | 416 ms |
+| 400 ms | 376 ms | 516 ms, over in 1 move |
+| 490 ms | 466 ms | 606 ms, over in 66 |
+
+**Fix.** None. No timer or lock of a node was found to hold a packet. A client could open a channel to the new host during the pause, which would save up to 160 ms. By the table that would do. It needs the paused host to name the next one, and the client to keep two channels, and was not built.
+
+**Test.** `TestRedisClientsRunThroughTwentyMoves` holds each move to 500 ms. `TestALongPauseAndADetourTogetherAddUnderHalfASecond` is the last cell of the table, and is expected to fail.
