@@ -20,7 +20,7 @@ func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing
 	} {
 		state, d := ledger.NewState("a"), resident()
 		d.Spec.ID, state.Desktops[d.Name] = "1", d
-		p := planRestart(&site.Recovery{Restart: ledger.Restart{Silent: []cluster.Node{"a/3"}}, State: state}, sightings{byName: map[string][]*apiv1.Sighting{"d": {seen}}})
+		p := planRestart(&site.Recovery{Restart: ledger.Restart{Silent: []cluster.Node{"a/3"}}, State: state}, sightings{byName: map[string][]*apiv1.Sighting{"d": {seen}}}, noneRemoved)
 		require.Contains(t, strings.Join(p.consequences, "\n"), want)
 	}
 }
@@ -51,4 +51,12 @@ func TestTheSiteThatForgotADesktopNamesItsNodesThatAreAway(t *testing.T) {
 		seen := sightingsIn(state, []cluster.Node{"a/1", "a/2", "a/3"}, &apiv1.ListSightingsRequest{Names: []string{"al"}})
 		require.Equal(t, want, seen[0].GetDesktop().GetAbsentNodes())
 	}
+}
+
+func TestThePlanExpectsNoRemovedNodeToReturn(t *testing.T) {
+	state := ledger.NewState("a")
+	state.Desktops["d"] = resident()
+	restart := &site.Recovery{Restart: ledger.Restart{Silent: []cluster.Node{"a/3", "a/4"}}, State: state}
+	p := planRestart(restart, sightings{}, func(n cluster.Node) bool { return n == "a/3" })
+	require.Contains(t, p.consequences, "a/4 may return later and follow this ledger")
 }

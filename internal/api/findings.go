@@ -59,7 +59,7 @@ func (f findings) addLoss(r risks, state *ledger.State, d *ledger.Desktop, l los
 	switch {
 	case held == 0:
 		risk("these lose every copy of their disks")
-		r.add("copies", d.Spec.ID)
+		r.add(riskCopies, d.Spec.ID)
 	case hostStays && (whole || !l.majority):
 		f.add("these keep their hosts, and have fewer replicas", d.Name)
 	case hostStays:

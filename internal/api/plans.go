@@ -27,6 +27,7 @@ const (
 	riskDisk   = "disk"   // of a node: the site goes on without it
 	riskWrites = "writes" // of a desktop, by its ID
 	riskAside  = "aside"  // a desktop's disk that a node has set aside
+	riskCopies = "copies" // all of a desktop's
 )
 
 func (r risks) add(words ...any) { r[strings.TrimSpace(fmt.Sprintln(words...))] = true }

@@ -19,7 +19,7 @@ func planWithout(silent ...cluster.Node) *plan {
 	for _, m := range d.Replicas {
 		present[m] = true
 	}
-	return &planRestart(&site.Recovery{Restart: ledger.Restart{Silent: silent, LockOut: len(silent) > 1}, State: state, Present: present}, sightings{}).plan
+	return &planRestart(&site.Recovery{Restart: ledger.Restart{Silent: silent, LockOut: len(silent) > 1}, State: state, Present: present}, sightings{}, noneRemoved).plan
 }
 
 func TestYesAcceptsNoMoreThanThePlanThatWasRead(t *testing.T) {
@@ -53,3 +53,5 @@ func TestAHostThatAMajorityMayHaveReplacedIsAtRisk(t *testing.T) {
 	require.Regexp(t, "keep their hosts, and may lose acknowledged writes", strings.Join(planWithout("a/1", "a/3").consequences, "\n"))
 	require.NotRegexp(t, "may lose acknowledged writes", strings.Join(planWithout("a/3").consequences, "\n"))
 }
+
+func noneRemoved(cluster.Node) bool { return false }

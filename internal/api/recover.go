@@ -164,7 +164,7 @@ func (s *server) planRecovery(ctx context.Context) (*recovery, error) {
 		p, err := s.planRepairs()
 		stuck := ledger.NewState(s.self.Site())
 		for _, r := range p.repairs {
-			if r.desktop.Recovering() {
+			if r.desktop.Recovering() && !r.diskless {
 				stuck.Desktops[r.desktop.Name] = r.desktop
 			}
 		}
@@ -174,7 +174,7 @@ func (s *server) planRecovery(ctx context.Context) (*recovery, error) {
 	if err := s.errIfListening(ctx, restart); err != nil {
 		return nil, err
 	}
-	return planRestart(restart, s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })), nil
+	return planRestart(restart, s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident }), s.Roster.Removed), nil
 }
 
 // errIfListening refuses to lock out a node whose daemon is there, and only slow.
@@ -193,7 +193,7 @@ func (s *server) errIfListening(ctx context.Context, r *site.Recovery) error {
 func (s *server) recoverSite(ctx context.Context, accepted *recovery) (consequences []string, err error) {
 	expires := time.Now().Add(acceptedFor)
 	restart, err := s.surveySite(ctx, func(r *site.Recovery) error {
-		p := planRestart(r, accepted.known)
+		p := planRestart(r, accepted.known, s.Roster.Removed)
 		if err := p.errIfWorse(accepted.risks); err != nil {
 			return err
 		} else if time.Now().After(expires) {
@@ -259,6 +259,10 @@ func (s *server) repair(ctx context.Context, p *recovery, accepted risks) ([]str
 		case !r.risks.within(accepted):
 			said.add("these are stuck for a reason that the plan did not name, so run the command again", d.Name)
 			continue
+		case r.diskless:
+			if err := s.applyTo(ctx, d, ledger.Disown{Name: d.Name, Epoch: d.Epoch}); err != nil {
+				return nil, err
+			}
 		case d.Recovering():
 			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Epoch, Without: r.without}
 		default:

@@ -27,12 +27,18 @@ type recovery struct {
 	review    uint64 // the round of the one that is under way
 }
 
-// A repair frees a desktop's failover, or its disk from a rotten block.
+// A repair frees a desktop's failover, or its disk from a rotten block, or reports it as lost.
 type repair struct {
 	desktop   *ledger.Desktop
 	statement string
 	risks     risks
 	without   []cluster.Node
+	diskless  bool
+}
+
+// withoutAnyDisk says how to go on without replicas that are all silent.
+func withoutAnyDisk(state *ledger.State) string {
+	return fmt.Sprintf("to boot from a checkpoint instead, run 'driftdesk site declare-lost NODE' for each, and then 'driftdesk site recover %s'", state.Site)
 }
 
 func (s *server) planRepairs() (*recovery, error) {
@@ -46,8 +52,14 @@ func (s *server) planRepairs() (*recovery, error) {
 				p.failovers++
 			}
 			switch stuck := d.Recovering() && s.Site.Agent.Unsettled(d.Name) > stuckAfter; {
+			case d.Recovering() && state.Diskless(d) && p.review != 0:
+				found.add(fmt.Sprintf("these have lost every replica, and wait until this site has heard from %s; then repeat the command", enumerate(state.Directory.Awaited)), d.Name)
+				continue
+			case d.Recovering() && state.Diskless(d):
+				r.statement, r.diskless = "these have lost every replica, and are reported as lost, so that 'driftdesk desktop recover' can boot their checkpoints", true
+				r.risks.add(riskCopies, d.Spec.ID)
 			case stuck && len(left) == 0:
-				found.add("no copy of the disk is on a node that is up, so these go on waiting", d.Name)
+				found.add(fmt.Sprintf("no copy of the disk is on a node that is up, so these go on waiting for %s (%s)", enumerate(r.without), withoutAnyDisk(state)), d.Name)
 				continue
 			case stuck:
 				r.statement = fmt.Sprintf("these boot from the newest disk on %s, and lose any acknowledged write that it lacks", enumerate(left))
@@ -74,7 +86,7 @@ func (s *server) planRepairs() (*recovery, error) {
 }
 
 // planRestart says what it does to restart the ledger.
-func planRestart(r *site.Recovery, known sightings) *recovery {
+func planRestart(r *site.Recovery, known sightings, removed func(cluster.Node) bool) *recovery {
 	p, found := &recovery{plan: plan{risks: risks{}}, known: known}, findings{}
 	if len(r.State.Nodes)+len(r.State.Desktops) == 0 {
 		return p.startEmpty(r)
@@ -96,7 +108,9 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 			residents++
 		}
 		found.addLoss(p.risks, state, d, loss{r.Silent, r.LockOut, func(m cluster.Member) bool { return r.Present[m] }})
-		if d.WritableBy(r.Silent) {
+		if r.LockOut && state.Diskless(d, r.Silent...) {
+			found.add("these are then reported as lost, so that 'driftdesk desktop recover' can boot their checkpoints", d.Name)
+		} else if d.WritableBy(r.Silent) {
 			thin = append(thin, d)
 		}
 	}
@@ -111,8 +125,8 @@ func planRestart(r *site.Recovery, known sightings) *recovery {
 		either(r.LockOut, "", "if one of those copies has gone back, "), silent)
 	if r.LockOut {
 		p.say("%s are declared lost, for good; switch them off first, since if they are only cut off they go on running their desktops", silent)
-	} else {
-		p.say("%s may return later and follow this ledger", silent)
+	} else if members := slices.DeleteFunc(slices.Clone(r.Silent), removed); len(members) > 0 {
+		p.say("%s may return later and follow this ledger", enumerate(members))
 	}
 	if len(r.Survivors) < 2 {
 		p.say("with one node left, no desktop can boot or write until another joins the site")

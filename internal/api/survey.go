@@ -42,6 +42,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	case agent.Bereft() && len(awaited) == 0:
 		alarm("%s has lost its ledger, and no node that answers has one; if the site's data volumes are not mounted, mount them and restart the daemons; "+
 			"only if every ledger is gone for good, run 'driftdesk site recover %[1]s', which starts an empty one", s.self)
+	case len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool { return !s.Roster.Removed(n) }):
+		alarm("%s has restarted, and its ledger waits to hear from %s, which the roster no longer has, as when a site is restored from before a removal; %s", s.self, enumerate(awaited), goOn)
 	case len(awaited) > 0:
 		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
 	default:
@@ -201,10 +203,15 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 			"only if the site is gone for good, run 'driftdesk site declare-lost %[1]s')", a.To.Site())
 	case !d.Recovering():
 		return ""
+	case state.Diskless(d):
+		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, run 'driftdesk site recover %s', and then 'driftdesk desktop recover')", state.Site)
 	}
 	cause := "no replicas that can be read are sure to hold every acknowledged write"
 	advice := fmt.Sprintf("to boot from the best disk that is left, run 'driftdesk site recover %s'", state.Site)
 	if away := silentAmong(state, d.Replicas); len(away) > 0 {
+		if state.Diskless(d, away...) {
+			advice = withoutAnyDisk(state)
+		}
 		cause, advice = "it needs the disk of "+enumerate(away), silent.advice(away, advice)
 	}
 	return fmt.Sprintf("a failover is stuck because %s (%s)", cause, advice)

@@ -80,7 +80,7 @@ With --yes, it changes nothing if a desktop would lose more than you last read.`
 // chooseLost returns the named desktops, or all, with only the checkpoints that are at the given site or node.
 func chooseLost(list *apiv1.ListLostDesktopsResponse, names []string, from string) ([]*apiv1.LostDesktop, error) {
 	if len(list.GetLostSites()) == 0 {
-		return nil, exitf(exitRefused, "no site has been declared lost: see 'driftdesk site declare-lost'")
+		return nil, exitf(exitRefused, "no site has been declared lost: see 'driftdesk site declare-lost', or for a desktop that has lost all its replicas 'driftdesk site recover'")
 	}
 	lost := slices.DeleteFunc(list.GetDesktops(), func(d *apiv1.LostDesktop) bool { return len(names) > 0 && !slices.Contains(names, d.GetName()) })
 	for _, name := range names {

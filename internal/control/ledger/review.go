@@ -9,7 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// Nowhere stands for a site in the sighting of a desktop that its own site's ledger has forgotten. Such a desktop is lost, as with a site (R2).
+// Nowhere stands for a site in the sighting of a desktop that its own site's ledger has forgotten, or whose replicas are all lost. Such a desktop is lost, as with a site (R2).
 const Nowhere cluster.Site = "(forgotten)"
 
 // A Review is a name sync in which a ledger that may be old compares all its records with those of every other site (N4).
@@ -240,14 +240,19 @@ func (t *txn) surrender(seen Sighting) {
 		t.amend(seen.Name, seen.ID, func(e *Erasure) { e.Sites = nil })
 	}
 	_ = t.edit(seen.Name, func(d *Desktop) error {
-		d.Stale = slices.Concat(d.Former, d.Copies())
-		d.vacate()
-		d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
-		d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}
+		t.letGo(d, seen)
 		return nil
 	})
 	t.note(Event{Action: "desktop.surrendered", Subject: seen.Name, Detail: fmt.Sprintf("this site's copy was stale, since site %s had the name in epoch %d", seen.Site, seen.Epoch)})
 	t.compare(seen)
+}
+
+// letGo makes a record ready to learn the sighting, and has every node set its copy aside.
+func (t *txn) letGo(d *Desktop, seen Sighting) {
+	d.Stale = slices.Concat(d.Former, d.Copies())
+	d.vacate()
+	d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
+	d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}
 }
 
 // reviewed follows a site's answer, and ends the review after the last.
@@ -261,13 +266,13 @@ func (t *txn) reviewed() {
 		*r = Review{}
 		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 }, func(d *Desktop) { d.Unproven, d.Held = 0, false })
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
-			t.disown(missing[name])
+			t.disown(missing[name], "it was at this site in entries that the ledger has lost")
 		}
 	}
 }
 
 // disown tells every site that a desktop which was last seen here is lost, so that it can be recovered from a standby, or its name used again.
-func (t *txn) disown(seen Sighting) {
+func (t *txn) disown(seen Sighting, cause string) {
 	if d := t.Desktop(seen.Name); d.Sighting().Epoch >= seen.Epoch {
 		return
 	}
@@ -278,6 +283,6 @@ func (t *txn) disown(seen Sighting) {
 		d.Tell = slices.DeleteFunc(slices.Clone(t.Directory.Sites), func(site cluster.Site) bool { return site == t.Site })
 		return err
 	}) == nil {
-		t.note(Event{Action: "desktop.forgotten", Subject: seen.Name, Detail: "it was at this site in entries that the ledger has lost: see 'driftdesk desktop recover'"})
+		t.note(Event{Action: "desktop.forgotten", Subject: seen.Name, Detail: cause + ": see 'driftdesk desktop recover'"})
 	}
 }

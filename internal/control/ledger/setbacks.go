@@ -56,9 +56,10 @@ func (d *Desktop) discontinue(action string) {
 }
 
 // Rewind marks the residents that nodes which are being locked out could have written by themselves. It goes with Restart.
+// One that is left with no disk goes on from none.
 func (s *State) Rewind(r Restart, now time.Time) {
 	t := &txn{State: s, now: now}
-	t.editAll(func(d *Desktop) bool { return r.LockOut && d.WritableBy(r.Silent) }, func(d *Desktop) {
+	t.editAll(func(d *Desktop) bool { return r.LockOut && d.WritableBy(r.Silent) && (!t.Guarded() || !t.Diskless(d)) }, func(d *Desktop) {
 		if t.rewind(d); !t.Guarded() && t.Version >= revisionsSince { // which every node takes from the snapshot
 			d.discontinue("site.recover")
 		}

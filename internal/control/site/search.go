@@ -167,7 +167,7 @@ func (s *search) answered(l Located) {
 	case l.Node != "":
 		s.end(l, nil)
 	case l.Final && !l.Deleted && l.Site == ledger.Nowhere:
-		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site's ledger has forgotten it: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound))
+		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site has forgotten it or lost its replicas: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound))
 	case l.Final && !l.Deleted && s.ledger.LostSites[l.Site]:
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound, l.Site, ledger.ErrLost))
 	case l.Final:

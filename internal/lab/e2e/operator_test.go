@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -66,6 +68,27 @@ func TestSiteRecoverFreesAFailoverThatLacksAQuorumOfDisks(t *testing.T) {
 	w.alarm(north, "a failover is stuck because it needs the disk of .*site recover north")
 	require.NotEqual(t, apiv1.DesktopState_DESKTOP_STATE_RUNNING, disk.show().GetState())
 	disk.recoverFrom(replicas[2], replicas[0])
+}
+
+func TestADesktopThatLosesEveryReplicaBootsItsCheckpoint(t *testing.T) {
+	w := impatient(t, 5)
+	disk := w.idle("alice").open(baseImage(baseKey))
+	disk.scribble()
+	began := time.Now()
+	w.must("prepare", "alice", "south")
+	disk.checkpointed(south, began)
+	replicas := disk.show().GetReplicas()
+	w.hit(w.Kill, cluster.Node(replicas[0]), cluster.Node(replicas[1]), cluster.Node(replicas[2]))
+	left := slices.DeleteFunc(slices.Clone(w.Nodes(north)), func(n cluster.Node) bool { return slices.Contains(replicas, string(n)) })
+	w.eventually(func(c *assert.CollectT) {
+		w.on(desk).run("site", "recover", string(left[0]), "--yes")
+		for _, node := range replicas { // which that has done, unless the ledger kept its quorum
+			w.on(desk).run("site", "declare-lost", node, "--yes", "--retry-for", "0s")
+		}
+		assert.Contains(c, w.on(desk).run("desktop", "recover").stdout, "1 of 1 can be recovered")
+	})
+	require.Regexp(t, "alice +running +south/", w.must("desktop", "recover", "alice", "--yes"))
+	disk.open(disk.want).compare()
 }
 
 // recoverFrom has an operator give up a host's disk, and checks that the survivor's has every write.

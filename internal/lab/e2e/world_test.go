@@ -111,8 +111,9 @@ func (w *world) raise(options testbed.Options) {
 	options.OnExit = func(node cluster.Node, err error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		// A test's end undoes its faults, and so starts the nodes of a site that it has declared lost.
-		if t.Context().Err() == nil || !strings.Contains(fmt.Sprint(err), "declared this node's site lost") {
+		// A test's end undoes its faults, and so starts the nodes that it has declared lost, or whose site it has.
+		why := fmt.Sprint(err)
+		if lost := strings.Contains(why, "declared this node's site lost") || strings.Contains(why, "declared this node lost"); t.Context().Err() == nil || !lost {
 			w.exits[node] = err
 		}
 	}
