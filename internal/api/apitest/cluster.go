@@ -3,7 +3,10 @@ package apitest
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -55,6 +58,10 @@ func (c *Cluster) Add(node cluster.Node, handler apiv1.DriftdeskServiceHandler) 
 		}
 		api.ServeHTTP(w, r)
 	}))))
+	// With an address of its own, a node that has been closed is not replaced by another that gets its port.
+	require.NoError(c.t, server.Listener.Close())
+	server.Listener, err = net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254)))
+	require.NoError(c.t, err)
 	server.TLS = identity.APIServerTLS()
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()
