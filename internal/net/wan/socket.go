@@ -37,6 +37,16 @@ func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
 	return tcp.(*net.TCPListener), socket, nil
 }
 
+// bindAny takes any port of a host. The kernel chooses it for TCP, and so may choose one that is in use for UDP.
+func bindAny(host string) (tcp *net.TCPListener, udp *net.UDPConn, err error) {
+	for range 20 {
+		if tcp, udp, err = bind(net.JoinHostPort(host, "0")); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return tcp, udp, err
+}
+
 // A Lack is something that the kernel will not give. The node can run without it, badly.
 type Lack struct{ Name, Harm, Remedy string }
 
@@ -48,7 +58,7 @@ const (
 
 // Lacks tries the kernel with sockets of its own.
 func Lacks() ([]Lack, error) {
-	tcp, udp, err := bind("127.0.0.1:0")
+	tcp, udp, err := bindAny("127.0.0.1")
 	if err != nil {
 		return nil, err
 	}

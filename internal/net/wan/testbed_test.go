@@ -56,7 +56,7 @@ func newTestbed(tb testing.TB, sites ...string) *testbed {
 			name := cluster.Node(fmt.Sprintf("%s/%d", site, i+1))
 			n := &testNode{bed: b, identity: b.issue(name)}
 			// An address of its own keeps the port free while the node restarts.
-			n.bind(fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254)))
+			n.take(bindAny(ownHost()))
 			n.contact = cluster.Contact{Node: name, Address: n.listener.Addr().String(), DatagramKey: n.identity.DatagramKey()}
 			b.nodes[name], contacts = n, append(contacts, n.contact)
 		}
@@ -72,8 +72,13 @@ func (b *testbed) issue(node cluster.Node) *pki.Identity {
 	return identity
 }
 
-func (n *testNode) bind(address string) {
-	tcp, udp, err := bind(address)
+func ownHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+}
+
+func (n *testNode) bind(address string) { n.take(bind(address)) }
+
+func (n *testNode) take(tcp *net.TCPListener, udp *net.UDPConn, err error) {
 	require.NoError(n.bed.tb, err)
 	n.bed.tb.Cleanup(func() { tcp.Close(); udp.Close() })
 	n.listener, n.socket = tcp, udp
