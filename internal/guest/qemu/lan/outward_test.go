@@ -212,6 +212,7 @@ func TestAWholeUploadOutlastsItsGuestsConnection(t *testing.T) {
 	_, err := conn.Write([]byte("upload"))
 	require.NoError(t, err)
 	require.NoError(t, conn.CloseWrite())
+	await(t, "the router has accepted it, which a reset would forestall", func() bool { return writes.Load() > 0 })
 	await(t, "the router has the FIN", func() bool {
 		endpoints := r.lan.router.RegisteredEndpoints()
 		return len(endpoints) == 1 && endpoints[0].(*tcp.Endpoint).EndpointState() == tcp.StateCloseWait
