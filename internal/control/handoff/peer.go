@@ -1,6 +1,8 @@
 package handoff
 
 import (
+	"slices"
+
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -22,22 +24,25 @@ type Peer struct {
 	id       ID
 	source   cluster.Node
 	host     cluster.Member
+	others   []cluster.Member // the other peer, if there is one
 	vote     vote
 	root     *page.Hash // asked to be sealed
 	sealed   bool
 	unlisted bool
 	deadline clock.Time // for OPEN, once RELEASE has come
+	asked    bool       // for OPEN, before it had sealed
+	seconded bool       // the other peer has said NO
 }
 
 // NewPeer takes up an attempt that was opened while this daemon ran.
-func NewPeer(port ReplicaPort, id ID, source cluster.Node, host cluster.Member) *Peer {
-	return &Peer{port: port, id: id, source: source, host: host, deadline: Never}
+func NewPeer(port ReplicaPort, id ID, source cluster.Node, host cluster.Member, others ...cluster.Member) *Peer {
+	return &Peer{port: port, id: id, source: source, host: host, others: others, deadline: Never}
 }
 
 // NewWitness takes up an attempt that an earlier daemon took part in, as host or as peer. That one
 // may have said NO, so this one never logs OPEN, and only reports whether its disk holds it (X2).
-func NewWitness(port ReplicaPort, id ID, source cluster.Node, host cluster.Member, opened bool) *Peer {
-	p := NewPeer(port, id, source, host)
+func NewWitness(port ReplicaPort, id ID, source cluster.Node, host cluster.Member, opened bool, others ...cluster.Member) *Peer {
+	p := NewPeer(port, id, source, host, others...)
 	if p.vote = no; opened {
 		p.vote = open
 	}
@@ -68,14 +73,18 @@ func (p *Peer) Receive(now clock.Time, from cluster.Member, msg Message) {
 		case undecided:
 			p.port.Send(p.host.Node, msg)
 		case no:
-			p.port.Send(p.source, No{p.id})
+			p.sayNo()
 		}
+	case No:
+		p.seconded = p.seconded || slices.Contains(p.others, from)
 	case Open:
 		switch {
 		case from != p.host:
 		case p.vote == undecided && p.sealed:
 			p.vote = opening
 			p.port.LogOpen()
+		case p.vote == undecided:
+			p.asked = true
 		case p.vote == open:
 			p.port.Send(p.host.Node, Opened{p.id})
 		}
@@ -107,7 +116,19 @@ func (p *Peer) Tick(now clock.Time) clock.Time {
 	if now < p.deadline {
 		return p.deadline
 	}
+	if p.asked && !p.seconded {
+		return Never // one NO frees nobody, and if the other peer has failed, only this one's OPEN can end the freeze
+	}
 	p.vote = no
-	p.port.Send(p.source, No{p.id})
+	p.sayNo()
 	return Never
+}
+
+func (p *Peer) sayNo() {
+	p.port.Send(p.source, No{p.id})
+	for _, other := range p.others {
+		if other.Node != p.source {
+			p.port.Send(other.Node, No{p.id})
+		}
+	}
 }

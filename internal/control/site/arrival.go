@@ -205,6 +205,9 @@ func (d *desktop) syncArrival() {
 	}
 	if d.arrival == nil {
 		d.arrival = &arrival{d: d, epoch: a.Epoch}
+		if d.replica != nil {
+			d.replica.Check() // a desktop that arrived on files which have been put back would reboot
+		}
 		// A process that an earlier daemon resumed shows that ownership passed to it.
 		if m := d.machine; m != nil && m.Epoch() == a.Epoch && !m.Paused() {
 			d.arrival.ran = true
@@ -230,15 +233,16 @@ func (v *arrival) join(a *ledger.Attempt) party {
 	d := v.d
 	id, source, host := handoff.ID{Desktop: d.name, Epoch: a.Epoch}, a.From.Node, a.Replicas[0]
 	opened := d.replica.Stamp().Opened == a.Epoch || v.ran // on its peers' OPEN, ahead of its own (M6)
+	others := slices.DeleteFunc(slices.Clone(a.Replicas[1:]), func(m cluster.Member) bool { return m.Node == d.cfg.Self.Node })
 	switch {
 	case !v.listed:
 		return handoff.NewUnlisted(v, id, host, opened)
 	case a.Index < d.joined || v.ran:
-		return handoff.NewWitness(v, id, source, host, opened)
+		return handoff.NewWitness(v, id, source, host, opened, others...)
 	case host == d.cfg.Self:
 		return handoff.NewDestination(v, id, source, a.Replicas, a.Paired)
 	}
-	return handoff.NewPeer(v, id, source, host)
+	return handoff.NewPeer(v, id, source, host, others...)
 }
 
 // settle follows the verdict (S2). After MOVED the process is resumed, if it has not been, as any owner's is.

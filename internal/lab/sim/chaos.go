@@ -272,7 +272,7 @@ func (n *node) repaired() bool {
 			return false
 		}
 		r := agent.Replica(name)
-		if r == nil && slices.Contains(rec.Copies(), n.name) || r != nil && slices.Contains(n.orphans, r.Store()) {
+		if r == nil && slices.Contains(rec.Copies(), n.name) || n.orphaned(name) {
 			return false // a loss that the ledger, or the node itself, has yet to hear of
 		}
 		if r != nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -75,6 +76,12 @@ func (n *node) putBackLive(old *memfs.FS) *fault {
 	n.trouble.revocable = n.w.now + noticed
 	n.w.after(noticed, n.afflict())
 	return n.w.begin(fmt.Sprintf("the desktops are put back on %s as it runs", n), func() {}, n)
+}
+
+// orphaned reports whether the node's replica of a desktop is one whose files have been put back under it.
+func (n *node) orphaned(name string) bool {
+	r := n.daemon.agent.Replica(name)
+	return r != nil && slices.Contains(n.orphans, r.Store())
 }
 
 // loseSpills kills the daemon, and removes the writes that its disk has yet to take.

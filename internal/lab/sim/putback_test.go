@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
@@ -213,5 +214,33 @@ func TestUnreadableSectors(t *testing.T) {
 				return s.d.record.Epoch > 1
 			})
 		})
+	})
+}
+
+func TestAHostWhoseDesktopsArePutBackAsItRunsSoonFailsOver(t *testing.T) {
+	play(t, func(s stage) {
+		const noticedAndUnlisted = 1600 * time.Millisecond
+		s.node("a/1").putBackLive(memfs.New())
+		s.until("its process ends", noticedAndUnlisted, s.d.last.Exited)
+		s.until("it boots", soon, func() bool { return s.d.boots == 2 })
+	})
+}
+
+func TestNoDesktopArrivesOnFilesThatWerePutBackBeforeItsAttempt(t *testing.T) {
+	play(t, func(s stage) {
+		s.d.move("b/1")
+		next[handoff.Prepare](s)
+		s.node("b/1").putBackLive(memfs.New())
+		s.run(soon)
+		s.runsOn("b/1", 2*soon)
+		s.neverRebooted()
+	})
+}
+
+func TestTheWorldIsNotAtRestWhileAHostUsesFilesThatWerePutBack(t *testing.T) {
+	play(t, func(s stage) {
+		s.node("a/1").putBackLive(memfs.New())
+		s.rest()
+		require.Equal(s, 2, s.d.boots)
 	})
 }

@@ -123,6 +123,9 @@ func (n *node) unrest() error {
 	}
 	for _, name := range state.Names() {
 		rec := state.Desktop(name)
+		if n.orphaned(name) {
+			return fmt.Errorf("it still uses files of %s that have been put back", name)
+		}
 		if rec.Attempt != nil || len(rec.Owed)+len(rec.Tell) > 0 {
 			return fmt.Errorf("%s has an attempt open, or news to send", name)
 		}

@@ -47,19 +47,23 @@ func TestFullSiteRefusesAndCanFailAnyNodeOver(t *testing.T) {
 }
 
 func TestFullSiteOutlivesOverlappingFaults(t *testing.T) {
-	for _, nodes := range []int{3, 5} {
-		playOn(t, config{sites: []int{nodes, 3}, failoverAfter: 2 * time.Second, room: 2}, 2**plays, func(s stage) {
-			require.ErrorIs(s, s.fill(), ledger.ErrFull)
-			s.stormy = true
-			backups := s.backups()
-			for range 12 {
-				if f := s.strike(pick(s.world, s.site("a")...), backups); f != nil {
-					s.after(s.between(0, 3*s.failoverAfter), f.heal)
-				}
-				s.run(s.between(0, 2*s.failoverAfter))
-				s.noteRepairs()
+	script := func(s stage) {
+		require.ErrorIs(s, s.fill(), ledger.ErrFull)
+		s.stormy = true
+		backups := s.backups()
+		for range 12 {
+			if f := s.strike(pick(s.world, s.site("a")...), backups); f != nil {
+				s.after(s.between(0, 3*s.failoverAfter), f.heal)
 			}
-		})
+			s.run(s.between(0, 2*s.failoverAfter))
+			s.noteRepairs()
+		}
+	}
+	for _, nodes := range []int{3, 5} {
+		cfg := config{sites: []int{nodes, 3}, failoverAfter: 2 * time.Second, room: 2}
+		playOn(t, cfg, 2**plays, script)
+		const onceFailed = 9012
+		require.NoError(t, staged(cfg, script)(onceFailed, nil))
 	}
 }
 

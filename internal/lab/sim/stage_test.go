@@ -35,8 +35,13 @@ func playOn(t *testing.T, cfg config, count uint64, script func(stage)) {
 	if *plays == 0 {
 		t.Skip("-plays is 0")
 	}
+	eachSeed(t, count, staged(cfg, script))
+}
+
+// staged returns what plays a script with one seed.
+func staged(cfg config, script func(stage)) func(seed uint64, trace io.Writer) error {
 	cfg.think, cfg.slowSyncs, cfg.snapshotEvery = 60*time.Millisecond, 0.02, 64
-	eachSeed(t, count, func(seed uint64, trace io.Writer) error {
+	return func(seed uint64, trace io.Writer) error {
 		return simulate(seed, trace, func(w *world) {
 			w.net.nearest = maxRoundTrip
 			w.build(cfg)
@@ -49,7 +54,7 @@ func playOn(t *testing.T, cfg config, count uint64, script func(stage)) {
 			s.net.taps = nil
 			s.finish()
 		})
-	})
+	}
 }
 
 // Errorf and FailNow let require end a script.

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// The world itself fails these scripts if the desktop stops for over 500 ms.
+
+// ails makes a node's disk slow until its site knows, so that READY does not wait for its seal.
+func (s stage) ails(name cluster.Node) *fault {
+	s.slowSyncs = 0
+	slow := s.node(name).slowDisk(300 * time.Millisecond)
+	s.until("the site notices", noticedWithin, func() bool {
+		return s.site(name.Site())[0].daemon.agent.State().Nodes[name].Ailment.Cause == ledger.SlowDisk
+	})
+	return slow
+}
+
+func TestAPeerThatSealsLateLogsOpenWhenTheOtherHasCrashed(t *testing.T) {
+	for _, c := range []struct{ host, late, crashed cluster.Node }{{"b/1", "b/2", "b/3"}, {"a/2", "a/1", "a/3"}} {
+		t.Run(string(c.host), func(t *testing.T) {
+			play(t, func(s stage) {
+				s.ails(c.late).heal()
+				seals := lose[handoff.Seal](s, to(string(c.late)))
+				lose[handoff.Open](s, to(string(c.crashed)))
+				s.when(handoff.Open{}, func(packet) {
+					s.node(c.crashed).crash()
+					s.after(handoff.OpenDeadline+20*time.Millisecond, seals.stop)
+				})
+				s.d.move(string(c.host))
+				s.runsOn(string(c.host), soon)
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
+func TestAPeerThatCannotSealSaysNoWhenTheOtherHas(t *testing.T) {
+	play(t, func(s stage) {
+		s.ails("b/2")
+		lose[handoff.Seal](s, to("b/2"))
+		lose[handoff.Open](s, to("b/3"))
+		lose[handoff.Poll](s)
+		s.d.move("b/1")
+		next[handoff.Open](s, to("b/2"))
+		s.runsOn("a/1", handoff.MaxFreeze)
+	})
+}
