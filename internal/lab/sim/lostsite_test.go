@@ -26,6 +26,8 @@ type disaster struct {
 	last ledger.Sighting
 
 	passedOver bool // the checkpoint at c, whose copies are yet to be removed
+
+	dropped []cluster.Node // by a recovery that went on without them, so that their copies were given up
 }
 
 func newDisaster(s stage) *disaster {
@@ -78,6 +80,11 @@ func (d *disaster) recoverAt(site cluster.Site) {
 			if err == nil {
 				agent.RollBack(d.d.name, d.d.id, c.Root, true, func(r ledger.Recover, err error) {
 					if r.Recovery.Standbys = []cluster.Site{"a", "c", "d"}; err == nil {
+						for _, n := range d.site(site) {
+							if !slices.Contains(ledger.NodesOf(r.Replicas), n.name) {
+								d.dropped = append(d.dropped, n.name)
+							}
+						}
 						agent.Propose(r, nil)
 					}
 				})
@@ -112,7 +119,7 @@ func (d *disaster) end() {
 	}
 	d.passedOver = false
 	d.until("site c has set its checkpoint aside", soon, func() bool {
-		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) == 0 })
+		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) == 0 && !slices.Contains(d.dropped, n.name) })
 	})
 	d.run(time.Second) // a node that was filled again meanwhile sets a second copy aside
 	for _, n := range d.site("c") {
