@@ -10,4 +10,4 @@
 
 **Cost.** A long burst of writes can now end a move that would have arrived after it.
 
-**Test.** `TestRoundsThatGrowAreRefusedBeforeAnyLoadIsAskedFor`, `TestADryRunCountsTheDisksWrites`.
+**Test.** `TestRoundsThatGrowAreRefusedBeforeAnyLoadIsAskedFor`, `TestADryRunCountsTheDisksWrites`, and for the sender's part `TestThePolicyHearsThatNoLoadHasBeenAskedFor`.

@@ -10,4 +10,4 @@
 
 **Cost.** A spilled write may copy up to 64 KiB.
 
-**Test.** `TestSpillsTakeWhatTheyAreCountedAs` in `internal/lab/sim`.
+**Test.** `TestSpillsTakeWhatTheyAreCountedAs` and `TestASpillCountsAsWholePagesAndAnInode` in `internal/lab/sim`.

@@ -214,13 +214,7 @@ func (m *migration) observe() error {
 	if err != nil {
 		return err
 	}
-	queued := t.flow.Queued()
-	o := policy.Outlook{
-		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
-		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
-		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
-	}
-	o.Echo, o.Answered = t.session.Echo()
+	o := m.outlook(path)
 	m.policy.Observe(o)
 	t.sender.tracker.update(func(p *Progress) {
 		if p.BytesLeft = int64(o.Pages) * page.Size; m.policy.Brief() { // until then, the gauge knows better
@@ -228,6 +222,18 @@ func (m *migration) observe() error {
 		}
 	})
 	return nil
+}
+
+func (m *migration) outlook(path policy.Path) policy.Outlook {
+	t := m.transfer
+	queued := t.flow.Queued()
+	o := policy.Outlook{
+		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
+		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
+		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
+	}
+	o.Echo, o.Answered = t.session.Echo()
+	return o
 }
 
 // whole returns what a plain copy of the desktop would send.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/move/session"
+	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -76,4 +77,14 @@ func TestAMoveThatWaitsForItsReceiverForecastsNoArrival(t *testing.T) {
 	require.True(t, tracker.describe("").Stuck)
 	tracker.copying(nil, 1)
 	require.False(t, tracker.describe("").Stuck)
+}
+
+// Rounds that gain nothing count towards a refusal unless the move is waiting for a load.
+func TestThePolicyHearsThatNoLoadHasBeenAskedFor(t *testing.T) {
+	tr := newTransfer(t)
+	tr.session, tr.sender.source = new(session.Session), new(source.Source)
+	m := &migration{transfer: tr}
+	require.True(t, m.outlook(policy.Path{}).Early)
+	tr.loading = true
+	require.False(t, m.outlook(policy.Path{}).Early)
 }
