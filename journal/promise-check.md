@@ -42,9 +42,9 @@ With six clusters at once, the same seeds had none of the unfinished moves, and 
 | faults.toml at 85fdd6e, seed 31001 | 204 of 204 moves on time, no violation |
 | sick-disks.toml at 85fdd6e, seed 31002 | 160 of 160, no violation |
 | thirty.toml at 081d10f, seed 31003, on 8 cores | All 30 arrived, in 151 s at the median and 350 s at most, and the runaway was refused. **80 violations**; those that were printed were waits for a disk of 0.5 to 0.8 s as the moves began. The scenario is sized for 32 cores |
-| 8,000 seeds from 810000, near 0d0b718 | One failed: 814936, a freeze of 520 ms in a move inside a site. A peer crashed in it, and the source had had slow syncs. It was not traced further |
+| 8,000 seeds from 810000, near 0d0b718 | One failed: 814936, a freeze of 520 ms in a move inside a site. A peer crashed in it, and the source had had slow syncs. [It has since been fixed](bugs/late-seal-says-no.md) |
 
-Seeds 3024 and 3626 of `TestSeeds`, and 9012 of `TestFullSiteOutlivesOverlappingFaults`, fail too. In each a host's desktops are put back under its running daemon, and the reboot that must follow comes outside the second that the simulation allows for it. The allowance was not widened.
+Seeds 3024 and 3626 of `TestSeeds`, and 9012 of `TestFullSiteOutlivesOverlappingFaults`, failed too. In each a host's desktops are put back under its running daemon, and the simulation [came to rest before the reboot that must follow](bugs/rest-before-restore-is-noticed.md).
 
 ## The known bugs' scripts
 

@@ -24,10 +24,10 @@ The tests on real nodes were also run with no switch set, under the same load, a
 | history-loses-events | Reading stored events back | The test killed a node that was not the signer, and so never had the event | It kills the signer, once that has no leader |
 | console-conns-fill-desktop | The wait for a client to go | Only the look at the socket was tested | The wait is too |
 | full-site-says-not-ready | The reason | The move failed elsewhere first | The simulation checks each reason |
-| rounds-never-refused | The sender's word that it has asked for no load | The policy is tested alone | **Still passes.** On real nodes the refusal takes over 20 s |
-| spill-exceeds-limit | Counting whole pages | Small files are merged, so the pages hardly add up | **Still passes.** The merging is caught |
+| rounds-never-refused | The sender's word that it has asked for no load | The policy is tested alone | `TestThePolicyHearsThatNoLoadHasBeenAskedFor` |
+| spill-exceeds-limit | Counting whole pages | Small files are merged, so the pages hardly add up | `TestASpillCountsAsWholePagesAndAnInode` |
 
-Each of the first ten now fails without its fix.
+Each now fails without its fix.
 
 ## Tests that hung
 
@@ -53,7 +53,7 @@ The same was done at 328791d, with 53 changes for 45 bugs that had been fixed or
 |---|---|
 | A test failed | accept-error-ends-connect, backup-mixes-two-stores, clients-trust-expelled-node, closed-client-loses-input, discard-erases-set-aside-disks, disk-served-before-verdict, doubt-refuses-new-token, drain-ignores-set-aside-disks, emulator-memory-not-counted, ended-token-leaves-guest-waiting, forks-share-a-term, full-desktop-drops-silent-client, hangup-leaves-socket, held-move-forecasts-arrival, idle-stop-ends-disk-serve, lagging-node-denies-desktop, lagging-node-refuses-new-token, lookups-use-up-flows, move-loses-mouse-clicks, node-export-cuts-grown-disk, node-export-saves-half-replica, old-admins-cannot-sign, passphrase-file-keeps-bom, piled-stalls-recorded-as-one, power-button-dropped, pre-upgrade-backup-runs-twice, reboot-length-too-short, repeated-restore-overtakes, restore-within-an-epoch, restored-copy-moves-on, restored-folder-keeps-private-layer, review-trusts-older-sites, rot-taken-for-torn, rotten-block-holds-all-writes, slow-exit-looks-like-crash, slow-port-never-drained, stuck-moves-hold-drain, two-old-disks-boot-unnoticed, two-replica-freeze, upgrade-surrenders-real-desktop, wake-asks-once, yes-outruns-plan |
 | A test hung | restored-non-voter-never-joins, abandoned-connections-pile-up |
-| **Every test passed** | vm-freeze-too-short, with the receiver's wait for the warm-up taken out. Only the supervisor's side is tested |
+| **Every test passed** | vm-freeze-too-short, with the receiver's wait for the warm-up taken out. `TestAnImageHasItsEmulatorsWarmUp` now fails without it |
 
 ## What this does not show
 

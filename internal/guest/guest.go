@@ -159,6 +159,9 @@ type Emulator interface {
 	// If it succeeds, Resume will. After ErrUnfit, the process has ended.
 	Restore(ctx context.Context) error
 
+	// WarmUp returns how long after its Resume a guest that has been restored is likely to be silent.
+	WarmUp() time.Duration
+
 	// AwaitWarmUp returns when an arriving guest had got going, which is some time after its first Resume.
 	AwaitWarmUp(ctx context.Context) (clock.Time, error)
 

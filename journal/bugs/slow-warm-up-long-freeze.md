@@ -1,14 +1,31 @@
 # An emulated guest that is slow to get going has a freeze of over 500 ms
 
-**Status** open.
+**Status** open, and narrowed to cores that become crowded after READY.
 
 **Found by** a tester, once [the reported freeze](vm-freeze-too-short.md) included that time.
 
-**How it shows.** In an audit on eight cores that ten daemons shared, 8 of 22 moves of a busy virtual machine reported freezes of 520 to 756 ms. Its pauses were 84 to 230 ms, and its console was silent for the rest. The stop is listed as a stall.
+**How it showed.** In an audit on eight cores that ten daemons shared, 8 of 22 moves of a busy virtual machine reported freezes of 520 to 756 ms. Its pauses were 84 to 230 ms, and its console was silent for the rest. The stop is listed as a stall.
 
-**Cause.** Without KVM, a new QEMU must translate the guest's code afresh. A cutover keeps 100 ms free for that, and it can take several times as long on shared cores. It shows only after ownership has passed, when the move can no longer be abandoned.
+**Cause.** Without KVM, a new QEMU must translate the guest's code afresh. A cutover kept a fixed 100 ms free for that, and it can take several times as long on shared cores. It shows only after ownership has passed, when the move can no longer be abandoned.
 
-**What was considered.** No fix was tried in code. QEMU cannot carry translations over, and the guest cannot be run beforehand to make them. Faulting its memory in first [gained nothing](../qemu-guest.md#what-the-guest-feels-beyond-the-freeze).
-Keeping as much free as the last move took would refuse all later moves of such a guest, and so never measure again.
+**Fix.** There are two parts.
 
-**Test.** `TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort` in lab/e2e, which is expected to fail. It holds the new QEMU with a signal, and so also shows that the reported freeze counts that time.
+- From its restore until it is warm, the guest's processes and their session have a nice value of -10.
+- The supervisor reads how long QEMU's threads worked and waited for a core while they loaded the devices, and scales the 100 ms by that. READY carries this forecast, and the source abandons an attempt that it does not fit.
+  Each attempt measures afresh, so a move arrives once the cores are free. The time that the load took was not used, since it would refuse every move to a slow machine.
+
+These are six restores each of a busy guest on two cores, beside busy loops in sessions of their own. Times are in ms.
+
+| Busy loops | Warm-up without the priority | Its forecast | Warm-up with the priority | Its forecast |
+|---|---|---|---|---|
+| 0 | 57 to 174 | 109 to 190 | 83 to 150 | 114 to 147 |
+| 4 | 287 to 964 | 514 to 872 | 154 to 299 | 157 to 322 |
+| 8 | 1,049 to 1,840 | 883 to 1,065 | 155 to 382 | 208 to 339 |
+
+**What is left.** It is a forecast. With the priority it was up to 90 ms short, which can take a freeze that only just fitted past 500 ms. Load that begins after READY is not seen at all, and once ownership has passed the guest cannot go back.
+QEMU cannot carry translations over, and the guest cannot be run beforehand to make them. Faulting its memory in first [gained nothing](../qemu-guest.md#what-the-guest-feels-beyond-the-freeze).
+
+**Cost.** Other desktops on the node yield to the guest for up to a second. A move to a crowded node has more abandoned pauses, and is refused after 20, where it used to arrive with a long freeze.
+
+**Test.** `TestAnArrivingGuestSaysWhenItHasGotGoing` and `TestAWarmUpIsForecastByTheWaitForCores` in guest/qemu, and `TestASourceKeepsAGuestThatWouldBeSlowToGetGoing` in control/handoff.
+For what is left, `TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort` in lab/e2e is expected to fail. It holds the new QEMU with a signal, and so also shows that the reported freeze counts that time.

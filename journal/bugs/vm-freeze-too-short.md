@@ -13,4 +13,4 @@ A fixed allowance would be too short on busy cores. The count of blocks alone en
 **Cost.** Reported freezes of virtual machines are higher, and err upwards for a guest that is busy and has a silent console. The count uses a QMP command that QEMU marks as unstable. Without it, and under KVM, the freeze ends when QEMU has resumed.
 The audit sees only the control page, so it now lets a virtual machine report more than that shows, up to 500 ms.
 
-**Test.** `TestAWarmUpEndsWithTheTranslating` and `TestAnArrivingGuestSaysWhenItHasGotGoing` in guest/qemu.
+**Test.** `TestAWarmUpEndsWithTheTranslating` and `TestAnArrivingGuestSaysWhenItHasGotGoing` in guest/qemu, and `TestAnImageHasItsEmulatorsWarmUp` in move/receive.

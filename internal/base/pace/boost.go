@@ -72,8 +72,8 @@ func boostProcess(boosted bool) {
 	if boosted {
 		threadNice, sessionNice = min(usualNice, urgentNice), urgentNice
 	}
-	if session, _ := unix.Getsid(0); session == os.Getpid() {
-		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(sessionNice)), 0)
+	if leadsSession() {
+		_ = weighSession(sessionNice)
 	}
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {

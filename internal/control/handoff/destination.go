@@ -174,7 +174,7 @@ func (d *Destination) Tick(now clock.Time) clock.Time {
 		}
 		switch d.phase {
 		case ready:
-			d.port.Send(d.source, Ready{d.id, d.afterRelease()})
+			d.port.Send(d.source, Ready{d.id, d.afterRelease(), d.port.WarmUp()})
 		case asking, logging:
 			for _, peer := range d.unopened {
 				d.port.Send(peer.Node, Open{d.id})

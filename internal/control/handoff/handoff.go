@@ -103,6 +103,8 @@ type (
 	Ready struct {
 		ID
 		Syncs time.Duration // what the two of M6 would take, going by those of M4, and any slow start of the guest
+
+		WarmUp time.Duration `cbor:",omitempty"` // that start
 	}
 
 	// Release gives the desktop up (M5).

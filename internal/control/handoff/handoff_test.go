@@ -112,15 +112,15 @@ func TestSourceResumesIfReadyIsLateOrFromAnotherIncarnation(t *testing.T) {
 
 func TestSourceReleasesOnlyIfTheDestinationsSyncsFitTheFreeze(t *testing.T) {
 	s, p := pausedSource(t)
-	s.Receive(ms(350), host, Ready{id, 100 * time.Millisecond})
+	s.Receive(ms(350), host, Ready{ID: id, Syncs: 100 * time.Millisecond})
 	p.did(t, "released")
 
 	s, p = pausedSource(t)
-	s.Receive(ms(200), host, Ready{id, 310 * time.Millisecond})
+	s.Receive(ms(200), host, Ready{ID: id, Syncs: 310 * time.Millisecond})
 	p.did(t, "released")
 
 	s, p = pausedSource(t)
-	s.Receive(ms(201), host, Ready{id, 310 * time.Millisecond})
+	s.Receive(ms(201), host, Ready{ID: id, Syncs: 310 * time.Millisecond})
 	p.did(t, "stay", "Inquiry to b/1")
 }
 
@@ -326,4 +326,12 @@ func TestQuorum(t *testing.T) {
 	} {
 		require.Equal(t, c.want, Quorum(c.replicas, c.answered), name)
 	}
+}
+
+func TestASourceKeepsAGuestThatWouldBeSlowToGetGoing(t *testing.T) {
+	s, p := pausedSource(t)
+	ready := Ready{ID: id, Syncs: 410 * time.Millisecond, WarmUp: 400 * time.Millisecond}
+	s.Receive(ms(200), host, ready)
+	p.did(t, "stay", "Inquiry to b/1")
+	require.Contains(t, s.tooSlow(ready), "the cores of b/1 would take 400ms")
 }

@@ -106,8 +106,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 		switch {
 		case s.phase != paused || from != s.replicas[0] || now > s.deadline:
 		case msg.Syncs > MaxFreeze-releaseTime-now.Sub(s.pausedAt):
-			s.Abandon(fmt.Sprintf("the disks of site %s would take %v to log the cutover, which is too slow for a freeze of %v",
-				s.to.Site(), msg.Syncs.Round(time.Millisecond), MaxFreeze))
+			s.Abandon(s.tooSlow(msg))
 		default:
 			s.phase, s.lead = released, max(now.Sub(s.pausedAt)-s.trip/2, 0)
 			s.repeat.start(now)
@@ -122,6 +121,15 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 			}
 		}
 	}
+}
+
+// tooSlow names the larger part of what READY says is still to come.
+func (s *Source) tooSlow(r Ready) string {
+	what := fmt.Sprintf("the disks of site %s would take %v to log the cutover", s.to.Site(), (r.Syncs - r.WarmUp).Round(time.Millisecond))
+	if 2*r.WarmUp > r.Syncs {
+		what = fmt.Sprintf("the cores of %s would take %v to get the guest going", s.to, r.WarmUp.Round(time.Millisecond))
+	}
+	return fmt.Sprintf("%s, which is too slow for a freeze of %v", what, MaxFreeze)
 }
 
 // Tick does what is due.

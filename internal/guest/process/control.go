@@ -47,6 +47,7 @@ type controlPage struct {
 	putOff  atomic.Uint32 // the last request for a checkpoint for which it has not stopped
 	stop    atomic.Int64  // how long the last checkpoint took, as a time.Duration
 	warmed  atomic.Int64  // when an arriving guest had got going, as a clock.Time
+	warmUp  atomic.Int64  // how long that is expected to take, as a time.Duration
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.
@@ -164,6 +165,9 @@ func (c Control) PowerOff() {
 
 // Stopped says how long a checkpoint has taken.
 func (c Control) Stopped(length time.Duration) { c.stop.Store(int64(length)) }
+
+// Expect says how long a guest that has been restored is likely to take to get going.
+func (c Control) Expect(warmUp time.Duration) { c.warmUp.Store(int64(warmUp)) }
 
 // Warmed says when an arriving guest had got going. The first call counts.
 func (c Control) Warmed(at clock.Time) {

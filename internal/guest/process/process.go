@@ -40,6 +40,7 @@ type Guest interface {
 	Takes(e Request) bool
 
 	// These are guest.Emulator's.
+	WarmUp() time.Duration
 	AwaitWarmUp(ctx context.Context) (clock.Time, error)
 	LastStop() time.Duration
 	AwaitPowerOff(ctx context.Context) error
@@ -254,6 +255,11 @@ func (p *process) PoweredOff() (off bool) {
 
 func (p *process) AwaitPowerOff(ctx context.Context) error {
 	return p.await(ctx, func(c Control) (bool, error) { return c.off.Load() != 0, nil })
+}
+
+func (p *process) WarmUp() (length time.Duration) {
+	p.steer(func(c Control) { length = time.Duration(c.warmUp.Load()) })
+	return length
 }
 
 func (p *process) AwaitWarmUp(ctx context.Context) (at clock.Time, err error) {

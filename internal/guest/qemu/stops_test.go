@@ -4,12 +4,18 @@ package qemu
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
@@ -53,6 +59,9 @@ func TestAnArrivingGuestSaysWhenItHasGotGoing(t *testing.T) {
 	v.pause()
 	next := v.successor() // which is idle, and writes nothing to its console
 	require.NoError(t, next.Restore(t.Context()))
+	require.GreaterOrEqual(t, next.WarmUp(), usualWarmUp)
+	usual, favoured := niceOf(t, os.Getpid()), niceAllowed(t)
+	require.Equal(t, []int{favoured}, next.nices(), "its warm-up has the cores first")
 	resumed := clock.Now()
 	next.run()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -61,4 +70,37 @@ func TestAnArrivingGuestSaysWhenItHasGotGoing(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, at, resumed)
 	t.Log(at.Sub(resumed))
+	require.Eventually(t, func() bool { return slices.Equal([]int{usual}, next.nices()) }, patience, 10*time.Millisecond)
+}
+
+func niceOf(t *testing.T, thread int) int {
+	weight, err := unix.Getpriority(unix.PRIO_PROCESS, thread)
+	require.NoError(t, err)
+	return 20 - weight
+}
+
+// niceAllowed returns the value that an urgent thread gets, which without the privilege is the usual one.
+func niceAllowed(t *testing.T) int {
+	defer pace.Urgent()()
+	return niceOf(t, 0)
+}
+
+// nices returns the distinct nice values of the threads of the guest's QEMU.
+func (v vm) nices() (values []int) {
+	dir, _ := filepath.EvalSymlinks(filepath.Join(v.driver.options.Dir, v.Config().ID))
+	all, _ := procfs.AllProcs()
+	for _, p := range all { // any of which may end meanwhile
+		cwd, _ := p.Cwd()
+		if program, _ := p.Executable(); cwd != dir || filepath.Base(program) != v.driver.options.Program {
+			continue
+		}
+		threads, _ := procfs.AllThreads(p.PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil {
+				values = append(values, stat.Nice)
+			}
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
@@ -37,6 +38,7 @@ type supervisor struct {
 	warmUp  warmUp
 	pollAt  clock.Time // of warmUp
 	said    uint64     // by the console, when the guest arrived
+	warmed  func()     // ends the favour that it has had since
 
 	awaited bool // QEMU is waiting for its devices
 	running bool
@@ -164,7 +166,11 @@ func (v *supervisor) attendPowerButton() error {
 
 // followWarmUp returns how long to wait before the next call.
 func (v *supervisor) followWarmUp(now clock.Time) time.Duration {
-	if !v.spec.Config.Arriving || v.control.WarmedAt() != 0 {
+	if !v.spec.Config.Arriving {
+		return time.Hour
+	}
+	if v.control.WarmedAt() != 0 {
+		v.warmed()
 		return time.Hour
 	}
 	if v.reserve.console.said != v.said {
@@ -182,6 +188,9 @@ func (v *supervisor) run(p process.Permit) error {
 	}
 	if v.reserve.booted == 0 {
 		v.reserve.booted, v.reserve.model = p.Epoch, networkedModel
+	}
+	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
+		time.AfterFunc(favourFor, v.warmed)
 	}
 	v.time.start(clock.Now())
 	v.users.resume(p)
@@ -227,15 +236,22 @@ func (v *supervisor) restore(ctx context.Context) error {
 		return errors.New("only an arriving guest can be restored, and only once")
 	}
 	v.awaited, v.said = false, v.reserve.console.said
+	v.warmed = pace.Favour()
 	if v.reserve.model > networkedModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
 	}
+	before := threadsOf(v.qemu.cmd.Process.Pid)
 	err := v.qemu.load(ctx, v.spec.extras(v.reserve.model), &v.reserve.devices, func(plain []byte) {
 		if v.spec.Accelerator == "tcg" { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
 			v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
 		}
 	})
 	if err == nil {
+		warmUp := usualWarmUp
+		if v.spec.Accelerator == "tcg" {
+			warmUp = forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid))
+		}
+		v.control.Expect(warmUp)
 		return nil
 	}
 	err = v.qemu.explain(err)

@@ -23,6 +23,12 @@ const (
 
 	// mostWarmUpWork bounds the processor time that counts. A guest that is starting programs goes on translating, and is not silent.
 	mostWarmUpWork = 160 * time.Millisecond
+
+	// usualWarmUp is what it takes on a core of its own.
+	usualWarmUp = 100 * time.Millisecond
+
+	// favourFor bounds the time for which an arriving guest runs with the cores before others.
+	favourFor = time.Second
 )
 
 // A warmUp follows an arriving guest from its first resume. It is used under the emulator's asking.
@@ -50,7 +56,9 @@ func (w *warmUp) poll(e *emulator) {
 		return
 	}
 	blocks, _ := strconv.Atoi(count[1])
-	if at := w.note(clock.Now(), blocks, threadsOf(e.cmd.Process.Pid)); at != 0 {
+	threads := threadsOf(e.cmd.Process.Pid)
+	delete(threads, e.cmd.Process.Pid) // the main one answers the polls
+	if at := w.note(clock.Now(), blocks, threads); at != 0 {
 		w.control.Warmed(at)
 	}
 }
@@ -58,20 +66,32 @@ func (w *warmUp) poll(e *emulator) {
 // A thread is what the kernel says of one.
 type thread struct {
 	worked   time.Duration
+	waited   time.Duration // for a core
 	runnable bool
 }
 
-// threadsOf leaves out the main thread, which answers the polls.
 func threadsOf(pid int) map[int]thread {
 	threads := map[int]thread{}
 	all, _ := procfs.AllThreads(pid) // with none, the blocks alone decide
 	for _, t := range all {
 		stat, _ := t.Stat()
-		if times, err := t.Schedstat(); err == nil && t.PID != pid {
-			threads[t.PID] = thread{time.Duration(times.RunningNanoseconds), stat.State == "R"}
+		if times, err := t.Schedstat(); err == nil {
+			threads[t.PID] = thread{time.Duration(times.RunningNanoseconds), time.Duration(times.WaitingNanoseconds), stat.State == "R"}
 		}
 	}
 	return threads
+}
+
+// forecastWarmUp goes by the share of a core that QEMU's threads have had between two looks at them.
+func forecastWarmUp(before, after map[int]thread) time.Duration {
+	var worked, waited time.Duration
+	for id, t := range after {
+		worked, waited = worked+t.worked-before[id].worked, waited+t.waited-before[id].waited
+	}
+	if worked <= 0 {
+		return usualWarmUp
+	}
+	return time.Duration(float64(usualWarmUp) * float64(worked+waited) / float64(worked))
 }
 
 // note returns when the guest became warm, or zero.

@@ -29,8 +29,17 @@ func TestAWarmUpEndsWithTheTranslating(t *testing.T) {
 		for i := 0; at == 0; i++ {
 			p := c.polls[min(i, len(c.polls)-1)]
 			sum = poll{sum.blocks + p.blocks, sum.work + p.work}
-			at = w.note(clock.Time(time.Duration(i+1)*warmUpPoll), sum.blocks, map[int]thread{1: {sum.work, true}})
+			at = w.note(clock.Time(time.Duration(i+1)*warmUpPoll), sum.blocks, map[int]thread{1: {worked: sum.work, runnable: true}})
 		}
 		require.Equal(t, c.want, time.Duration(at), name)
 	}
+}
+
+func TestAWarmUpIsForecastByTheWaitForCores(t *testing.T) {
+	const ms = time.Millisecond
+	before := map[int]thread{1: {worked: 500 * ms, waited: 900 * ms}}
+	require.Equal(t, usualWarmUp, forecastWarmUp(nil, nil), "the kernel does not say")
+	require.Equal(t, usualWarmUp, forecastWarmUp(before, map[int]thread{1: {worked: 700 * ms, waited: 900 * ms}}), "slow work is no wait")
+	crowded := map[int]thread{1: {worked: 510 * ms, waited: 940 * ms}, 2: {worked: 10 * ms, waited: 20 * ms}}
+	require.Equal(t, 4*usualWarmUp, forecastWarmUp(before, crowded))
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// Holding the new QEMU once the source has released the guest stands for cores that make it slow, which no test can count on.
+// Holding the new QEMU once the source has released the guest stands for cores that become crowded too late for its forecast to show it.
 func TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort(t *testing.T) {
 	const slow = handoff.MaxFreeze + 100*time.Millisecond
 	takeTurn(t)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -146,12 +145,9 @@ func (in *intake) seal(ctx context.Context, s protocol.Seal) (settled <-chan boo
 	if guest := in.loader.Guest(); guest != nil {
 		left[protocol.Memory] = guest.Tree()
 		image.Machine, sums.Memory = guest, left[protocol.Memory].Root()
-		if guest.Emulator() != nil {
-			image.WarmUp, image.Warmed = emulatorWarmUp, func() clock.Time { return awaitWarmUp(guest.Emulator()) }
-		}
 	}
 	if image.Report.Destination = sums; sums == s.Report.Source {
-		if err := in.restore(ctx); err != nil {
+		if err := in.restore(ctx, image); err != nil {
 			return nil, err
 		}
 	}

@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/move/preload"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
-
-// emulatorWarmUp is kept free in a freeze for an emulator, which must translate the guest's code afresh.
-const emulatorWarmUp = 100 * time.Millisecond
 
 // awaitWarmUp is site.Image.Warmed. A guest that has not got going when the wait ends has been silent until then.
 func awaitWarmUp(e guest.Emulator) clock.Time {
@@ -29,18 +27,25 @@ func awaitWarmUp(e guest.Emulator) clock.Time {
 const restoreWithin = 5 * time.Second
 
 // restore readies the held process to run, which must be certain before READY.
-func (in *intake) restore(ctx context.Context) error {
+func (in *intake) restore(ctx context.Context, image *site.Image) error {
 	e := in.loader.Guest().Emulator()
 	if e == nil {
 		return nil
 	}
 	in.loader.Spent = true
-	ctx, cancel := context.WithTimeoutCause(ctx, restoreWithin, errors.New("the emulator that was to continue the guest does not answer"))
-	defer cancel()
-	err := e.Restore(ctx)
+	err := restoreEmulator(ctx, e, image)
 	if errors.Is(err, guest.ErrUnfit) {
 		return protocol.Refuse("at %s, %v", in.Self, err)
 	}
+	return err
+}
+
+// restoreEmulator also tells the image of the warm-up, which is part of the freeze.
+func restoreEmulator(ctx context.Context, e guest.Emulator, image *site.Image) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, restoreWithin, errors.New("the emulator that was to continue the guest does not answer"))
+	defer cancel()
+	err := e.Restore(ctx)
+	image.WarmUp, image.Warmed = e.WarmUp(), func() clock.Time { return awaitWarmUp(e) }
 	return err
 }
 
