@@ -77,9 +77,11 @@ func damagedAside(state *ledger.State, d *ledger.Desktop) string {
 }
 
 // outlived says what the review that follows a restart does to a resident whose name another site has seen since, unless it has just moved (N4).
-func outlived(d *ledger.Desktop, seen ledger.Sighting) string {
+func outlived(state *ledger.State, d *ledger.Desktop, seen ledger.Sighting) string {
 	switch {
 	case d.Presence != ledger.Resident || seen.Epoch <= d.Sighting().Epoch:
+	case state.MayBeTwin(seen):
+		return fmt.Sprintf("site %s has had desktops of these names, which may be twins, so these go on unless that site shows that they had moved", seen.Site)
 	case seen.ID != d.Spec.ID:
 		return "the names of these have gone to later desktops, so they are stopped, and their disks are set aside"
 	case seen.Deleted:

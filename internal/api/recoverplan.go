@@ -99,7 +99,7 @@ func planRestart(r *site.Recovery, known sightings, removed func(cluster.Node) b
 			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved to site %s, and stay there; their disks here are set aside", seen.Site)), d.Name)
 			continue
 		}
-		if fate := outlived(d, known.highest(d.Name)); fate != "" {
+		if fate := outlived(state, d, known.highest(d.Name)); fate != "" {
 			found.add(fate, d.Name)
 			p.risks.add(riskWrites, d.Spec.ID)
 			continue

@@ -61,7 +61,7 @@ func (s *server) sightingsOf(ctx context.Context, state *ledger.State, match fun
 func (k sightings) highest(name string) (last ledger.Sighting) {
 	for _, seen := range k.byName[name] {
 		if other := sightingOf(seen.GetDesktop()); other.Epoch > last.Epoch {
-			other.Deleted = seen.GetErased()
+			other.Deleted, other.Sole = seen.GetErased(), seen.GetSole()
 			last = other
 		}
 	}
@@ -147,7 +147,7 @@ func (s *server) RecordSightings(ctx context.Context, q *apiv1.RecordSightingsRe
 	s.Site.Do(func() {
 		for _, seen := range q.GetSightings() {
 			if c := (ledger.Learn{Sighting: sightingOf(seen.GetDesktop())}); len(s.Site.Agent.State().Desktop(c.Name).Replicas) > 0 {
-				c.Deleted = seen.GetErased()
+				c.Deleted, c.Sole = seen.GetErased(), seen.GetSole()
 				s.Site.Agent.Propose(c, nil)
 			}
 		}
@@ -206,7 +206,7 @@ func sightingsIn(state *ledger.State, nodes []cluster.Node, q *apiv1.ListSightin
 		d := state.Desktop(name)
 		seen := &apiv1.Sighting{
 			Desktop: &apiv1.LostDesktop{Name: name, Id: d.Spec.ID, Site: string(d.Site), Epoch: uint64(d.Sighting().Epoch), DeletedEpoch: uint64(d.Sighting().Trashed)},
-			Erased:  d.Presence == ledger.Deleted, Orphaned: state.Orphaned(d),
+			Erased:  d.Presence == ledger.Deleted, Sole: d.Sighting().Sole, Orphaned: state.Orphaned(d),
 			Owned: d.Presence == ledger.Resident && (d.Attempt == nil || d.Attempt.Inbound() || lost(d.Attempt.To.Site())),
 		}
 		if d.Presence == ledger.Away { // which is all that a site in protocol version 2 told of a deletion

@@ -95,6 +95,12 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if d.Presence != ledger.Resident {
 			continue
 		}
+		for _, twin := range d.Twins {
+			if agent.Unsettled(d.Name) > stuckAfter {
+				troubles.add(fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
+					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
+			}
+		}
 		if d.InUse() {
 			status.Desktops++
 		}

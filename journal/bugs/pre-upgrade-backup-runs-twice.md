@@ -9,7 +9,7 @@
 **Fix.** The entry that raises a ledger to version 3 begins one. A note of the restart could not be kept until then, since nodes of the last release would drop it from their snapshots.
 The boot after the restore has already taken the epoch that the move took, so this review counts an equal epoch elsewhere as later. No two sites can rightly have one.
 
-A stale copy that has already booted by then [is not given up](twin-outlives-upgrade.md). The review holds nothing, since every upgrade would otherwise wait for a silent site.
+A copy that has left is then [given up on the evidence of its moves](twin-outlives-upgrade.md). The review holds nothing, since every upgrade would otherwise wait for a silent site.
 
 **Cost.** One name sync for each site's upgrade.
 

@@ -2,12 +2,23 @@
 
 **Found by** testers, in the fix for [pre-upgrade-backup-runs-twice](pre-upgrade-backup-runs-twice.md).
 
-**How it shows.** A site was restored or recovered before it spoke protocol version 3, and has run a stale copy since. The upgrade leaves both. When either whole site next restarts, also in an upgrade, it gives way if the other's epoch is higher. That may stop the real desktop and set its disk aside, even if the twin has been erased.
-Through the site that erased the twin, a real desktop in a lower epoch cannot be found.
+**How it showed.** A site was restored or recovered before it spoke protocol version 3, and had run a stale copy since. The upgrade left both. When either whole site next restarted, it gave way if the other's epoch was higher, even if that was a twin which had been erased.
+Through the site that erased the twin, the real desktop could not be found. A restore from backups that were made during a rolling upgrade left twins too.
 
-**Cause.** Version 2 holds no stale copy back, so that takes epochs like the real one, and no record says in which epoch each arrived.
+**Cause.** Version 2 holds no stale copy back, so that takes epochs like the real one.
 
-**Status** open. Two fixes were tried: [giving way to an equal or later epoch](upgrade-surrenders-real-desktop.md), and [doing so only after a boot](upgrade-erases-real-desktop.md). Each gave up the real desktop in some case.
-Comparing the two desktops' histories of moves could tell them apart, and was not tried.
+**Fix.** Rule N6. The review at an upgrade only records that another site has the name, and a desktop with such a record gives way to no epoch. The two sites then compare moves.
+A desktop is stale if the other left its site after it last arrived there: one ledger cannot have had both, so that ledger went back. Both times are by that site's clocks, and a move that both have counts for nothing. The stale one is set aside, and the other is announced in a higher epoch.
+An erasure now says whether its site had ruled a twin out, and no other stops a desktop.
 
-**Test.** `TestATwinFromBeforeAnUpgradeIsGivenUp` and `TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop`.
+Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [erased](upgrade-erases-real-desktop.md) the real desktop. Raising one desktop's epoch before knowing which is real would send users to the twin.
+
+**Cost.** A site that is restored from before a desktop left, and was erased elsewhere in version 2, runs it again. Its ledger and the other's are just as they would be had a twin been erased.
+A stale copy from a backup of version 2 boots, and runs until both sites are in version 3. There are two new ledger commands. The rule has no model.
+
+**Status** open in two cases.
+
+- A twin begins at a site in version 2 after the real one's site has been upgraded, and that whole site restarts before the other is upgraded. A site in version 2 tells only an epoch, so this looks exactly like a restore from before a move to it. Giving way is right far more often, and the disk is kept.
+- The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both then run, under an alarm, until an operator erases one.
+
+**Test.** `internal/control/ledger/twins_test.go`, and `TestTwinsFindOutFromTheirMovesWhichIsStale` in the simulation. `TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop` shows what is open.

@@ -8,6 +8,8 @@
 
 **Fix.** Only a desktop whose host has just restarted is in question. Sparing only those that had not booted since they arrived was [not enough](upgrade-erases-real-desktop.md).
 
-**Cost.** A twin that has already run [stays](twin-outlives-upgrade.md).
+The [desktops' moves](twin-outlives-upgrade.md) now decide, whichever has restarted.
+
+**Cost.** None.
 
 **Test.** `TestAnUpgradeDoesNotGiveUpTheRealDesktopForATwin`.

@@ -12686,7 +12686,9 @@ type Sighting struct {
 	// The site owns it, or will once the sites in question are declared lost.
 	Owned bool `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"`
 	// The site has a standby that waits for an operator's decision.
-	Orphaned      bool `protobuf:"varint,4,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
+	Orphaned bool `protobuf:"varint,4,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
+	// It was erased by a site that knew it to have no twin.
+	Sole          bool `protobuf:"varint,5,opt,name=sole,proto3" json:"sole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12745,6 +12747,13 @@ func (x *Sighting) GetOwned() bool {
 func (x *Sighting) GetOrphaned() bool {
 	if x != nil {
 		return x.Orphaned
+	}
+	return false
+}
+
+func (x *Sighting) GetSole() bool {
+	if x != nil {
+		return x.Sole
 	}
 	return false
 }
@@ -14502,12 +14511,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x16RecordSightingsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\x19\n" +
-	"\x17RecordSightingsResponse\"\x89\x01\n" +
+	"\x17RecordSightingsResponse\"\x9d\x01\n" +
 	"\bSighting\x123\n" +
 	"\adesktop\x18\x01 \x01(\v2\x19.driftdesk.v1.LostDesktopR\adesktop\x12\x16\n" +
 	"\x06erased\x18\x02 \x01(\bR\x06erased\x12\x14\n" +
 	"\x05owned\x18\x03 \x01(\bR\x05owned\x12\x1a\n" +
-	"\borphaned\x18\x04 \x01(\bR\borphaned\"[\n" +
+	"\borphaned\x18\x04 \x01(\bR\borphaned\x12\x12\n" +
+	"\x04sole\x18\x05 \x01(\bR\x04sole\"[\n" +
 	"\x14ListSightingsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +

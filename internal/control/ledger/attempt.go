@@ -80,7 +80,7 @@ func (c Accept) apply(t *txn) error {
 			a.History.Deletion.Count = Count{}
 		}
 		if !t.Guarded() {
-			a.History.Resumptions = nil
+			a.History.Resumptions, a.History.Twins = nil, nil
 		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()
@@ -195,6 +195,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		d.Replicas, d.History = a.Replicas, a.History.clone()
 		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
 		d.spread(from)
+		d.dropTwin(t.Site)
 		t.Revoked.enforce(&d.Access)
 		d.Owed = append(d.Owed, Owed{a.Epoch, from})
 		t.announce(d)

@@ -56,6 +56,9 @@ type Desktop struct {
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
 
+	// Sole means that it is Deleted, by a site that knew it to have no twin (N6).
+	Sole bool `cbor:",omitempty"`
+
 	// Disowned means that it is this site's ledger that has forgotten the desktop, so that any of its nodes may have the disk.
 	Disowned bool `cbor:",omitempty"`
 

@@ -17,12 +17,14 @@ type Sighting struct {
 	Site     cluster.Site
 	Epoch    cluster.Epoch
 	Deleted  bool
+	Sole     bool `cbor:",omitempty"` // as in a Desktop
 	Setbacks
 }
 
 // Sighting returns the latest that the record knows of.
 func (d *Desktop) Sighting() Sighting {
 	seen := Sighting{Name: d.Name, ID: d.Spec.ID, Site: d.Site, Epoch: max(d.Epoch, d.Outranks), Deleted: d.Presence == Deleted, Setbacks: d.Setbacks}
+	seen.Sole = seen.Deleted && d.Sole
 	if d.Held { // it may be a stale twin that was deleted
 		seen.Trashed = 0
 	}
@@ -82,7 +84,7 @@ func (d *Desktop) learn(s Sighting) error {
 	}
 	d.Presence, d.Site, d.Epoch, d.Highest = Away, s.Site, s.Epoch, max(d.Highest, s.Epoch)
 	if d.merge(s.Setbacks); s.Deleted {
-		d.Presence = Deleted
+		d.Presence, d.Sole = Deleted, s.Sole
 	}
 	return nil
 }

@@ -127,6 +127,9 @@ func (t *txn) track(old, d *Desktop) {
 		}
 		return
 	}
+	if t.Guarded() && old.Presence == Deleted { // it was a twin that was erased, and other sites' copies are the real one's
+		t.amend(d.Name, d.Spec.ID, func(e *Erasure) { e.Sites = nil })
+	}
 	former := slices.DeleteFunc(held, func(n cluster.Node) bool { return slices.Contains(kept, n) })
 	switch {
 	case len(former) == 0:

@@ -46,6 +46,8 @@ type History struct {
 
 	Resumptions Resumptions `cbor:",omitempty"`
 
+	Twins []Twin `cbor:",omitempty"` // replaced, never changed
+
 	Access
 	Setbacks
 }

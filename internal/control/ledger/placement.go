@@ -41,9 +41,9 @@ func among(nodes, allowed []cluster.Node) []cluster.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !slices.Contains(allowed, n) })
 }
 
-// without returns the nodes but one, in their own order.
-func without(nodes []cluster.Node, node cluster.Node) []cluster.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n == node })
+// without returns the nodes or sites but one, in their own order.
+func without[Place comparable](places []Place, place Place) []Place {
+	return slices.DeleteFunc(slices.Clone(places), func(p Place) bool { return p == place })
 }
 
 // room returns the first of the hosts that may run a desktop, with the first of the peers that may be its heir.

@@ -150,7 +150,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		d := s.Desktops[name]
 		seen := d.Sighting()
 		if d.Held {
-			seen.Epoch, seen.Deleted = d.Unproven, false
+			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}
 		if roll = append(roll, seen); len(roll) == limit {
 			break
@@ -179,11 +179,11 @@ func (c Enrol) apply(t *txn) error {
 	if c.View != t.Directory.View || c.Review != t.Directory.Review.Round || !slices.Contains(t.Directory.Awaited, c.Site) {
 		return ErrStale
 	}
-	take := t.enrol
+	take := func(c Enrol) error { return t.enrol(c.Roll) }
 	if c.Review != 0 {
 		take = t.weighAll
 	}
-	if err := take(c.Roll); err != nil {
+	if err := take(c); err != nil {
 		return err
 	}
 	if c.Last {

@@ -26,7 +26,7 @@ type Restart struct {
 // Left reports whether the sighting shows that a desktop has moved away, which its record does not. A namesake shows nothing.
 func (s *State) Left(seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return d.Presence == Resident && seen.Site != s.Site && seen.Epoch > d.Epoch && (seen.ID == d.Spec.ID || seen.ID == "")
+	return d.Presence == Resident && !s.MayBeTwin(seen) && seen.Site != s.Site && seen.Epoch > d.Epoch && (seen.ID == d.Spec.ID || seen.ID == "")
 }
 
 // yield gives up the residents that have left. Entries from before GuardedSince go by their names alone.

@@ -18,6 +18,9 @@ type Review struct {
 	Round uint64 // tells its answers from those to an earlier one; zero while there is none
 	Old   bool   `cbor:",omitempty"` // the ledger is known to have lost entries, and its epochs have been lifted
 
+	// Upgrade means that no review has ended in protocol version 3 yet, so that any resident may have a twin (N6).
+	Upgrade bool `cbor:",omitempty"`
+
 	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
 	Vouched bool `cbor:",omitempty"`
 
@@ -87,7 +90,7 @@ func (t *txn) suspect() {
 
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
 // It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
-// A twin that an earlier version has left may look later than the real one. So only a desktop whose host has just restarted is in question.
+// Only a desktop whose host has just restarted is in question, but any may have a twin.
 func (t *txn) reviewUpgraded() {
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return d.Held }, func(d *Desktop) {
@@ -95,13 +98,14 @@ func (t *txn) reviewUpgraded() {
 			d.Unproven = 0
 		}
 	})
-	t.Directory.Review.Vouched = true
+	t.Directory.Review.Vouched, t.Directory.Review.Upgrade = true, true
 	t.startNameSync()
 }
 
 // InQuestion returns, in order, up to limit of the names after the given one whose desktops a review must hear of.
 func (s *State) InQuestion(after string, limit int) []string {
-	names := slices.AppendSeq(s.matching(func(d *Desktop) bool { return d.Unproven != 0 }), maps.Keys(s.Directory.Review.Missing))
+	asked := func(d *Desktop) bool { return d.Unproven != 0 || s.Directory.Review.Upgrade && d.Presence == Resident }
+	names := slices.AppendSeq(s.matching(asked), maps.Keys(s.Directory.Review.Missing))
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
 	slices.Sort(names)
 	names = slices.Compact(names)
@@ -160,18 +164,18 @@ func (c Outdated) apply(t *txn) error {
 	return err
 }
 
-// Concerns reports whether a sighting from a review is worth a place in the ledger.
-func (s *State) Concerns(seen Sighting) bool {
+// Concerns reports whether a sighting from a site's answer to a review is worth a place in the ledger.
+func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven {
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(seen) {
 		return true
 	}
 	return seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
 }
 
-func (t *txn) weighAll(roll []Sighting) (err error) {
-	for _, seen := range roll {
-		if !t.weigh(seen) {
+func (t *txn) weighAll(c Enrol) (err error) {
+	for _, seen := range c.Roll {
+		if !t.weigh(c.Site, seen) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		}
 	}
@@ -179,13 +183,18 @@ func (t *txn) weighAll(roll []Sighting) (err error) {
 }
 
 // weigh takes in one sighting. It reports false if that must wait for an attempt's verdict.
-func (t *txn) weigh(seen Sighting) bool {
+func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 	d := t.Desktop(seen.Name)
 	same, here := seen.ID == d.Spec.ID, seen.Site == t.Site && !seen.Deleted
 	switch {
 	case d.Attempt != nil && t.LostSites[d.Attempt.To.Site()]: // whose doubt has a question of its own
 	case d.Attempt != nil && (seen.Epoch > d.Attempt.Epoch || d.Unproven != 0 && seen.Epoch > d.Unproven && !here):
 		return false
+	case t.rivals(by, seen):
+		return NoteTwin{seen}.apply(t) == nil
+	case t.undead(seen):
+		seen.ID = "" // so that its disk is set aside, with what has been written since
+		t.surrender(seen)
 	case d.Unproven == 0 || seen.Epoch <= d.Unproven || t.LostSites[seen.Site] && seen.Epoch <= d.Outranks:
 		t.compare(seen)
 	case same && here:

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // newReviewFixture is site a of four, in the present version, with a desktop whose registrars are b and c.
@@ -32,7 +31,7 @@ func (f fixture) coldStart() {
 }
 
 func (f fixture) hear(site cluster.Site, roll ...Sighting) {
-	roll = slices.DeleteFunc(roll, func(seen Sighting) bool { return !f.Concerns(seen) })
+	roll = slices.DeleteFunc(roll, func(seen Sighting) bool { return !f.Concerns(site, seen) })
 	f.do(Enrol{Site: site, View: f.Directory.View, Roll: roll, Last: true, Review: f.Directory.Review.Round})
 }
 
@@ -199,25 +198,9 @@ func TestAnErasureAtAnotherSiteCostsNoDiskInAReview(t *testing.T) {
 	f, name := newReviewFixture(t)
 	f.coldStart()
 	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
-	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
+	f.hear("b", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true, Sole: true})
+	require.Equal(t, Deleted, f.Desktop(name).Presence)
 	require.NotEmpty(t, f.Doubts("a/1", name, specOf(name).ID), "it may have been a twin that was erased")
-}
-
-func TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop(t *testing.T) {
-	f, name := newReviewFixture(t)
-	f.coldStart()
-	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true})
-	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(name).Presence) })
-}
-
-func TestATwinFromBeforeAnUpgradeIsGivenUp(t *testing.T) {
-	f, name := newReviewFixture(t)
-	f.Version = GuardedSince - 1
-	f.do(Reboot{Name: name, Epoch: 1})
-	f.do(Start{Name: name, Epoch: 2})
-	f.upgradeAll()
-	f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2})
-	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Away, f.Desktop(name).Presence) })
 }
 
 // The backup is from before the upgrade, and the desktop has booted from it in the epoch that its move took.
@@ -231,6 +214,7 @@ func TestALedgerIsReviewedAsItIsUpgraded(t *testing.T) {
 		require.True(t, f.Grants(f.nameOf(f.Site)))
 
 		f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: site, Epoch: 2})
+		f.settle(name, Exit{"m", noon})
 		require.Equal(t, presence, f.Desktop(name).Presence)
 		require.Equal(t, presence == Away, f.Directory.Review.Old)
 	}

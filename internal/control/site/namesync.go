@@ -161,7 +161,7 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighti
 	last := len(roll) < maxRoll
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy && !call.partial, Review: m.round}
 	if c.Review != 0 {
-		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.ledger.Concerns(seen) })
+		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.ledger.Concerns(site, seen) })
 	}
 	call.proposing = true
 	m.Propose(c, func(err error) {

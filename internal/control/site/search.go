@@ -38,6 +38,9 @@ type (
 
 		// After is the epoch of the sighting that led here. Only a later one leads on, so no trail goes round.
 		After cluster.Epoch `cbor:",omitempty"`
+
+		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
+		Twin cluster.Epoch `cbor:",omitempty"`
 	}
 
 	// Located answers it. Node, and the token's Standing, are set by the site that owns the desktop.
@@ -58,6 +61,9 @@ type (
 
 		// Grants means that the site has the last word on the name.
 		Grants bool `cbor:",omitempty"`
+
+		// Exit tells the site of a twin when this desktop last left it.
+		Exit ledger.Exit `cbor:",omitzero"`
 	}
 )
 
@@ -97,11 +103,12 @@ func (a *Agent) sought(q Locate) {
 
 // denies reports whether the answer ends a search with a no, which a ledger that lags must not give.
 func (l Located) denies(q Locate) bool {
-	return l.Final || l.Node != "" && !q.Token.IsOperator() && l.Standing == ledger.Stranger
+	return l.Final || q.Twin != 0 || l.Node != "" && !q.Token.IsOperator() && l.Standing == ledger.Stranger
 }
 
 func (a *Agent) answer(q Locate) {
 	l := a.locate(q)
+	l.Exit = a.exitFor(q)
 	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
 		q.After = l.Epoch
 		a.sendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)

@@ -30,11 +30,12 @@ type task struct {
 
 	settlement settlement
 	failover   failover
+	twinSearch uint64
 }
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell)+len(a.ledger.ToAsk(rec)) == 0 {
+	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell)+len(rec.Twins)+len(a.ledger.ToAsk(rec)) == 0 {
 		delete(a.tasks, name)
 		return
 	}
@@ -65,6 +66,7 @@ func (e *task) run() {
 	if rec.Recovering() {
 		e.poll()
 	}
+	e.askTwins()
 	for _, owed := range rec.Owed {
 		e.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
 	}

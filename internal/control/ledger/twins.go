@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A ledger that went back in protocol version 2 held no stale copy, so that took epochs like the real one.
+// Epochs then say nothing of which is which, and the desktops' histories of moves decide (N6).
+
+// A Twin says that another site may have a desktop of this one's name.
+type Twin struct {
+	Site  cluster.Site
+	Epoch cluster.Epoch // in which it was last seen there
+
+	// Fresh means that this site had just restarted, so that the rest of its ledger is old if this desktop is stale.
+	Fresh bool `cbor:",omitempty"`
+}
+
+// Twin returns what is recorded of a twin at the site.
+func (h *History) Twin(at cluster.Site) (Twin, bool) {
+	if i := slices.IndexFunc(h.Twins, func(t Twin) bool { return t.Site == at }); i >= 0 {
+		return h.Twins[i], true
+	}
+	return Twin{}, false
+}
+
+func (h *History) dropTwin(at cluster.Site) {
+	h.Twins = slices.DeleteFunc(slices.Clone(h.Twins), func(t Twin) bool { return t.Site == at })
+}
+
+func (h *History) addTwin(twin Twin) {
+	known, _ := h.Twin(twin.Site)
+	h.dropTwin(twin.Site)
+	h.Twins = append(h.Twins, Twin{twin.Site, max(twin.Epoch, known.Epoch), twin.Fresh || known.Fresh})
+}
+
+// MayBeTwin reports whether a sighting may be of a resident's twin, and so must not stop it, however late its epoch.
+func (s *State) MayBeTwin(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	if !s.Guarded() || d.Presence != Resident || seen.Site == s.Site || seen.Site == "" || seen.Sole && seen.ID == d.Spec.ID {
+		return false
+	}
+	return s.Directory.Review.Upgrade || len(d.Twins) > 0 || seen.Deleted && !seen.Sole
+}
+
+// rivals reports whether a sighting in a site's answer to a review is such a one, and cannot be from the resident's own past.
+func (s *State) rivals(by cluster.Site, seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	if !s.MayBeTwin(seen) || s.LostSites[seen.Site] && seen.Epoch <= d.Outranks {
+		return false
+	}
+	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Upgrade && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
+}
+
+// undead reports whether a review at an upgrade has found that a resident which has run since was erased here, in entries that were lost.
+func (s *State) undead(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return s.Directory.Review.Upgrade && d.Presence == Resident && d.Unproven == 0 && seen.Deleted && seen.Site == s.Site && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
+}
+
+// NoteTwin records that the site of the sighting has, or had, a desktop with a resident's name.
+type NoteTwin struct{ Sighting }
+
+func (NoteTwin) needs() int { return GuardedSince }
+
+func (c NoteTwin) apply(t *txn) error {
+	return t.editSettled(c.Name, func(d *Desktop) error {
+		d.addTwin(Twin{c.Site, c.Epoch, d.Unproven != 0})
+		return nil
+	})
+}
+
+// An Exit is a move by which a desktop left a site. Its time is by that site's clocks.
+type Exit struct {
+	Move string
+	At   time.Time
+}
+
+// Exit returns the latest that is on record.
+func (h *History) Exit(from cluster.Site) Exit {
+	for _, m := range slices.Backward(h.Moves) {
+		if m.Outcome == Arrived && m.From == from && m.To != from {
+			return Exit{m.ID, m.Requested}
+		}
+	}
+	return Exit{}
+}
+
+// missed reports whether a resident's site let it go after it had last come there, in entries that the ledger has lost.
+func (d *Desktop) missed(exit Exit) bool {
+	if m := d.Move(exit.Move); exit.Move == "" || m != nil && m.Outcome == Arrived {
+		return false
+	}
+	for _, m := range slices.Backward(d.Moves) {
+		if m.Outcome == Arrived && m.From != m.To {
+			return exit.At.After(m.Ended)
+		}
+	}
+	if len(d.Moves) >= keptMoves { // its arrival may have been forgotten
+		return !exit.At.Before(d.Moves[0].Requested)
+	}
+	// It was created here, unless a recovery has begun its history again.
+	mark := d.Marks[aspectDeletion]
+	return d.Revival.Epoch == 0 && (mark.Revision < epochLead || mark.Action == "site.recover")
+}
+
+// SettleTwin is the word of a site that may have had a resident's twin. If it has a desktop of the name, Exit is when that last left this site.
+type SettleTwin struct {
+	By cluster.Site
+	Sighting
+	Exit Exit `cbor:",omitzero"`
+}
+
+func (SettleTwin) needs() int { return GuardedSince }
+
+func (c SettleTwin) owned() bool { return c.Site == c.By && !c.Deleted }
+
+// Decides reports whether the word changes anything. That the twin has gone waits for a review, which may yet show this desktop to be stale.
+func (c SettleTwin) Decides(s *State) bool {
+	d := s.Desktop(c.Name)
+	if _, ok := d.Twin(c.By); !ok || d.Attempt != nil {
+		return false
+	} else if c.owned() {
+		return c.ID == d.Spec.ID && d.missed(c.Exit)
+	}
+	return c.leadsOn(s) || s.Directory.Review.Round == 0
+}
+
+func (c SettleTwin) leadsOn(s *State) bool {
+	twin, _ := s.Desktop(c.Name).Twin(c.By)
+	return !c.Deleted && c.Site != s.Site && c.Epoch > twin.Epoch
+}
+
+func (c SettleTwin) apply(t *txn) error {
+	if !c.Decides(t.State) {
+		return ErrStale
+	}
+	twin, _ := t.Desktop(c.Name).Twin(c.By)
+	if c.owned() {
+		c.Epoch = max(c.Epoch, t.Desktop(c.Name).Sighting().Epoch) // or a review would take others' news of this one for a desktop that was forgotten
+		if review := t.Directory.Review; twin.Fresh {
+			if t.lift(); review.Round == 0 {
+				t.Directory.Review = review
+			}
+		}
+		t.surrender(c.Sighting)
+		return nil
+	}
+	leadsOn := c.leadsOn(t.State)
+	return t.edit(c.Name, func(d *Desktop) error {
+		if d.dropTwin(c.By); leadsOn {
+			d.addTwin(Twin{c.Site, c.Epoch, twin.Fresh})
+			return nil
+		}
+		if t.Vanished(c.By) { // that may have been the real one, whose checkpoints are its last copies
+			t.rewind(d)
+		}
+		if c.Site != t.Site || c.Epoch > d.Sighting().Epoch {
+			twin.Epoch = max(twin.Epoch, c.Epoch)
+		}
+		t.prevail(d, twin)
+		return nil
+	})
+}
+
+// prevail has every site take a resident's word over that of a twin which has gone, once it has no other.
+func (t *txn) prevail(d *Desktop, gone Twin) {
+	if len(d.Twins) > 0 {
+		return
+	}
+	if gone.Epoch >= d.Sighting().Epoch {
+		d.Highest = max(d.Highest, gone.Epoch) + epochLead
+		d.Outranks = d.Highest
+		t.note(Event{Action: "desktop.prevailed", Subject: d.Name, Detail: fmt.Sprintf("site %s no longer has a desktop of this name", gone.Site)})
+	}
+	for _, site := range without(t.Directory.Sites, t.Site) {
+		d.tell(site)
+	}
+}

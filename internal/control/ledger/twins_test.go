@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+)
+
+// settle has site d say that it owns the desktop in epoch 2.
+func (f fixture) settle(name string, exit Exit) {
+	f.says(SettleTwin{By: "d", Sighting: Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 2}, Exit: exit})
+}
+
+func (f fixture) says(c SettleTwin) {
+	if c.Decides(f.State) {
+		f.do(c)
+	}
+}
+
+// upgradedBeside upgrades a site whose desktop runs, and ends its review with site d's sighting.
+func upgradedBeside(t *testing.T, seen Sighting) (fixture, Sighting) {
+	f, name := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	f.do(Reboot{Name: name, Epoch: 1})
+	f.do(Start{Name: name, Epoch: 2})
+	f.upgradeAll()
+	seen.Name, seen.ID = name, specOf(name).ID
+	f.hear("d", seen)
+	f.answer("b", "c")
+	return f, seen
+}
+
+func TestATwinFromBeforeAnUpgradeIsGivenUp(t *testing.T) {
+	for epoch := range cluster.Epoch(3) {
+		f, other := upgradedBeside(t, Sighting{Site: "d", Epoch: epoch + 1})
+		f.settle(other.Name, Exit{})
+		require.Equal(t, Resident, f.Desktop(other.Name).Presence)
+		f.settle(other.Name, Exit{"m", noon})
+		require.Equal(t, Away, f.Desktop(other.Name).Presence)
+		require.Equal(t, Stale, f.Doubts("a/1", other.Name, other.ID))
+		require.Empty(t, f.Erasures)
+	}
+}
+
+func TestATwinFromBeforeAnUpgradeStopsNoRealDesktopLater(t *testing.T) {
+	f, twin := upgradedBeside(t, Sighting{Site: "d", Epoch: 9})
+	f.Restart(Restart{Elsewhere: []Sighting{twin}}, time.Time{})
+	f.hear("b", twin)
+	f.answer("c", "d")
+	f.settle(twin.Name, Exit{})
+	require.Equal(t, Resident, f.Desktop(twin.Name).Presence)
+
+	twin.Site, twin.Epoch = "c", 10
+	f.says(SettleTwin{By: "d", Sighting: twin})
+	require.Equal(t, []Twin{{"c", 10, true}}, f.Desktop(twin.Name).Twins)
+	f.do(Delete{Name: twin.Name})
+	require.False(t, f.Desktop(twin.Name).Sighting().Sole)
+}
+
+func TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.coldStart()
+	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
+	f.hear("d", erased)
+	f.says(SettleTwin{By: "d", Sighting: erased})
+	require.NotEmpty(t, f.Desktop(name).Twins, "another site may yet show that it was the only one")
+	f.answer("b", "c")
+	f.says(SettleTwin{By: "d", Sighting: erased})
+	d := f.Desktop(name)
+	require.Equal(t, Resident, d.Presence)
+	require.Empty(t, d.Twins)
+	require.Greater(t, d.Sighting().Epoch, erased.Epoch)
+	require.ElementsMatch(t, []cluster.Site{"b", "c", "d"}, d.Tell)
+}
+
+func TestTheErasureOfATwinEndsOnceTheRealDesktopIsHeardOf(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.do(Spread{Name: name, Site: "d"})
+	f.do(Delete{Name: name})
+	require.True(t, f.Desktop(name).Sighting().Sole)
+	f.do(Learn{Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: epochLead}})
+	e, _ := f.Erasure(name, specOf(name).ID)
+	require.Empty(t, e.Sites)
+}
+
+func TestAnErasedDesktopThatHasRunSinceARestoreIsSetAsideAtTheUpgrade(t *testing.T) {
+	f, erased := upgradedBeside(t, Sighting{Site: "a", Epoch: 2, Deleted: true})
+	require.Equal(t, Deleted, f.Desktop(erased.Name).Presence)
+	require.NotEmpty(t, f.Doubts("a/1", erased.Name, erased.ID))
+}
+
+func TestOnlyAnExitAfterItsOwnArrivalShowsADesktopToBeStale(t *testing.T) {
+	hour := func(n time.Duration) time.Time { return noon.Add(n * time.Hour) }
+	left := Move{ID: "left", From: "a", To: "d", Outcome: Arrived, Requested: hour(-2), Ended: hour(-2)}
+	came := Move{ID: "came", From: "d", To: "a", Outcome: Arrived, Requested: hour(-1), Ended: hour(-1)}
+	refused := make([]Move, keptMoves)
+	for i := range refused {
+		refused[i] = Move{From: "a", To: "d", Outcome: Refused, Requested: hour(1)}
+	}
+	for name, c := range map[string]struct {
+		History
+		exit  Exit
+		stale bool
+	}{
+		"no exit":                       {History{}, Exit{}, false},
+		"it has never moved":            {History{}, Exit{"m", noon}, true},
+		"after its arrival":             {History{Moves: []Move{left, came}}, Exit{"m", noon}, true},
+		"pending in the backup":         {History{Moves: []Move{came, {ID: "m", From: "a", To: "d"}}}, Exit{"m", noon}, true},
+		"before its arrival":            {History{Moves: []Move{came}}, Exit{"left", hour(-2)}, false},
+		"its own, by a wrong clock":     {History{Moves: []Move{left, came}}, Exit{"left", noon}, false},
+		"its arrival is forgotten":      {History{Moves: refused}, Exit{"m", noon}, false},
+		"it was recovered":              {History{Setbacks: Setbacks{Revival: Revival{Epoch: epochLead}}}, Exit{"m", noon}, false},
+		"it was recovered in version 2": {History{Marks: map[aspect]mark{aspectDeletion: {Revision: epochLead, Action: "desktop.recover"}}}, Exit{"m", noon}, false},
+	} {
+		require.Equal(t, c.stale, (&Desktop{History: c.History}).missed(c.exit), name)
+	}
+}
+
+// Site d is restored in version 2 after this site's upgrade, and is still in that as this one restarts.
+func TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop(t *testing.T) {
+	f, twin := upgradedBeside(t, Sighting{Site: "a", Epoch: 2})
+	f.coldStart()
+	twin.Site, twin.Epoch = "d", 9
+	f.hear("d", twin)
+	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(twin.Name).Presence) })
+}
