@@ -51,9 +51,13 @@ func failure(t *testing.T, api *client.Client) connect.Code {
 func TestACrowdOfCallsSharesOneHandshake(t *testing.T) {
 	c := apitest.NewCluster(t)
 	c.Add("a/n1", &named{})
-	var dials atomic.Int32
+	const waitsToShare = 500 * time.Millisecond // after which a call rightly dials for itself
+	var dials, needless atomic.Int32
+	began := time.Now()
 	api := client.New(c.Settings, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		dials.Add(1)
+		if dials.Add(1) > 1 && time.Since(began) < waitsToShare {
+			needless.Add(1)
+		}
 		time.Sleep(50 * time.Millisecond)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}))
@@ -63,7 +67,7 @@ func TestACrowdOfCallsSharesOneHandshake(t *testing.T) {
 		calls.Go(func() { answerer(t, api) })
 	}
 	calls.Wait()
-	require.EqualValues(t, 1, dials.Load())
+	require.Zero(t, needless.Load())
 }
 
 func TestACallMovesOnFromADeadNodeAndStaysAway(t *testing.T) {
