@@ -3,6 +3,7 @@ package site
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -110,16 +111,10 @@ func (d *desktop) awaitsDrain() bool {
 	return d.machine != nil && d.ledger.Draining(d.cfg.Self.Node) && at != 0 && d.now().Sub(at) < d.cfg.FailoverAfter
 }
 
-// sick reports whether the site should give up on this node's disk. One that is only too full for others' desktops
+// sick reports whether the site should give up on this node's disk. One that is only too full, for others' desktops or for its ledger,
 // is ailing for that already, and must stay up for its own to be moved.
 func (a *Agent) sick() bool {
-	if a.member.DiskError() != nil {
-		return true
-	}
-	for _, err := range a.failing {
-		if !errors.Is(err, syscall.ENOSPC) || !a.space.Short() || a.ledger.Load(a.cfg.Self.Node).Desktops == 0 {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(a.failing)), a.member.DiskError()), func(err error) bool {
+		return err != nil && (!errors.Is(err, syscall.ENOSPC) || !a.space.Short() || a.ledger.Load(a.cfg.Self.Node).Desktops == 0)
+	})
 }

@@ -192,6 +192,23 @@ func TestAHostWhosePeersAreAsFullKeepsItsDesktop(t *testing.T) {
 	})
 }
 
+func TestAHostWhoseLedgerHasSpentItsReserveStaysUpToBeDrained(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: 4 * shortFailover}, *plays, func(s stage) {
+		s.stormy = true
+		host := s.node("a/1")
+		for _, n := range s.site("a") {
+			n.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+		}
+		host.fillDisk()
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40})
+		s.until("ann leaves", 2*s.failoverAfter, func() bool { return s.d.record.Host.Node != host.name })
+		s.keepsWriting(soon)
+		s.neverRebooted()
+		require.NotEqual(s, ledger.Up, s.node("a/2").daemon.agent.State().Nodes[host.name].Health)
+		host.daemon.agent.ReportSpace(ledger.Space{Size: 1 << 40, Free: 1 << 39})
+	})
+}
+
 func TestAHostThatIsTooFullForOthersWritesStaysUpToBeDrained(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy, s.d.idle = true, true
