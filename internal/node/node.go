@@ -25,6 +25,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -85,7 +86,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 	coarsenTimers()
 	for {
 		err := runOnce(ctx, cfg, log, hook)
-		if !errors.Is(err, errFolderReplaced) {
+		if !errors.Is(err, errFolderReplaced) && !errors.Is(err, consensus.ErrAhead) {
 			return err
 		}
 		log.Error("the daemon starts again, in a new incarnation", "error", err)
@@ -115,7 +116,13 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 	defer fail(nil)
 	defer context.AfterFunc(ctx, func() { n.finishCutovers(running); fail(nil) })()
 	n.fail = fail
-	if err := n.run(running); ctx.Err() == nil {
+	err = n.run(running)
+	if errors.Is(context.Cause(running), consensus.ErrAhead) {
+		if err := n.witness.retract(); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() == nil {
 		return errors.Join(err, ignoreCancel(context.Cause(running)))
 	}
 	return nil

@@ -92,4 +92,7 @@ func (w *witness) attest(fs vfs.FS) error {
 	return nil
 }
 
+// retract gives the next daemon a new incarnation.
+func (w *witness) retract() error { return os.RemoveAll(w.paths[1]) }
+
 func (w *witness) close() { w.lock.Close() }

@@ -122,6 +122,7 @@ type Member struct {
 	ticker *loop.Alarm
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
+	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
 
 	conf       *pb.ConfState
 	applied    uint64
@@ -147,6 +148,7 @@ type Member struct {
 func Open(cfg Config) (*Member, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, snapshotEvery)
 	m := &Member{cfg: cfg, id: raftID(cfg.Self), nonce: cfg.Rand.Uint64(), names: map[uint64]cluster.Node{}, answering: map[cluster.Node]clock.Time{}}
+	m.behind = map[cluster.Node]bool{}
 	m.learn(cfg.Site)
 	log, found, err := openStorage(cfg)
 	if err != nil {
@@ -288,7 +290,9 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 		m.step(from, msg)
 	case Census:
 		m.answer(from, msg)
+		m.askBack(from)
 	case Standing:
+		m.compareWith(from, &msg)
 		m.count(from, &msg)
 	case Reset:
 		m.reset(from, msg)

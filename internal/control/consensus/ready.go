@@ -167,6 +167,7 @@ func (m *Member) passBarriers() {
 	}
 	if until > m.leased {
 		m.leased = until
+		clear(m.behind)
 		m.cfg.Leased(until)
 	}
 }

@@ -18,6 +18,7 @@ type Sighting struct {
 	Epoch    cluster.Epoch
 	Deleted  bool
 	Sole     bool `cbor:",omitempty"` // as in a Desktop
+	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
 	Setbacks
 }
 

@@ -149,7 +149,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 	}) {
 		d := s.Desktops[name]
 		seen := d.Sighting()
-		if d.Held {
+		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former) > 0; d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}
 		if roll = append(roll, seen); len(roll) == limit {

@@ -167,7 +167,7 @@ func (c Outdated) apply(t *txn) error {
 // Concerns reports whether a sighting from a site's answer to a review is worth a place in the ledger.
 func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(seen) {
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(seen) || s.forgotStandby(by, seen) {
 		return true
 	}
 	return seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
@@ -177,9 +177,30 @@ func (t *txn) weighAll(c Enrol) (err error) {
 	for _, seen := range c.Roll {
 		if !t.weigh(c.Site, seen) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
+		} else if t.forgotStandby(c.Site, seen) {
+			t.recallStandby(c.Site, seen.Name)
 		}
 	}
 	return err
+}
+
+// forgotStandby reports whether a site has a copy of one of this one's desktops, and would be told of neither its deletion nor its setbacks.
+func (s *State) forgotStandby(at cluster.Site, seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return seen.Standby && seen.ID == d.Spec.ID && d.Site == s.Site && (d.Presence == Resident || d.Presence == Deleted) && !slices.Contains(d.Standbys, at)
+}
+
+// recallStandby has a site told what it has missed.
+func (t *txn) recallStandby(at cluster.Site, name string) {
+	_ = t.edit(name, func(d *Desktop) error {
+		if d.spread(at); d.Rewound != 0 {
+			d.tell(at)
+		}
+		if d.Deletion != nil || d.Presence == Deleted {
+			t.recall(d, []cluster.Site{at})
+		}
+		return nil
+	})
 }
 
 // weigh takes in one sighting. It reports false if that must wait for an attempt's verdict.

@@ -227,3 +227,22 @@ func TestARecoveryInVersion2EndsTheOrdersOfThoseWhoSawLostWrites(t *testing.T) {
 	f.Rewind(Restart{Silent: []cluster.Node{"a/2", "a/3"}, LockOut: true}, time.Time{})
 	require.ErrorIs(t, Order{Command: Delete{Name: name}, Seen: &Seen{Revision: seen + 5}}.Overtaken(f.Desktop(name)), ErrOvertaken)
 }
+
+func TestAReviewFindsTheStandbysThatTheLedgerHasLost(t *testing.T) {
+	for _, erasedFirst := range []bool{false, true} {
+		f, name := newReviewFixture(t)
+		f.Restart(Restart{}, time.Time{})
+		f.Rewind(Restart{Silent: []cluster.Node{"a/2", "a/3"}, LockOut: true}, time.Time{})
+		if erasedFirst {
+			f.do(Delete{Name: name})
+		}
+		f.hear("d", Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 1, Standby: true})
+		f.hear("c", Sighting{Name: name, ID: "0b", Site: "a", Epoch: 1, Standby: true})
+		if !erasedFirst {
+			require.Contains(t, f.Desktop(name).Tell, cluster.Site("d"), "so that it sets its checkpoint aside")
+			f.do(Delete{Name: name})
+		}
+		e, _ := f.Erasure(name, specOf(name).ID)
+		require.Equal(t, []cluster.Site{"d"}, e.Sites)
+	}
+}

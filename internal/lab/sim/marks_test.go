@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // restoresOfMarks are what may become of a node's run_dir when its data folder is put back.
@@ -113,4 +114,31 @@ func TestANewHostThatIsPutBackWithItsMarksToWhenItWasAPeerLosesNoWrite(t *testin
 		s.net.taps, s.d.idle = nil, false
 		down.heal()
 	})
+}
+
+// A snapshot of a virtual machine keeps its marks just as they were. The world fails a boot that lacks an acknowledged write.
+func TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites(t *testing.T) {
+	var reached bool
+	err := simulate(0, nil, func(w *world) {
+		w.build(config{sites: []int{3, 3}, failoverAfter: shortFailover, think: 60 * time.Millisecond, snapshotEvery: 64})
+		w.rest()
+		s := stage{w, w.create("ann", "a")}
+		s.rest()
+		s.runsOn("a/1", 0)
+		n := s.node("a/2")
+		s.stormy, s.d.idle = true, true
+		s.run(time.Second)
+		disk, ram := n.fs.Snapshot(), n.ram.Snapshot()
+		lose[replica.Append](s, to("a/3"))
+		s.d.idle = false
+		s.keepsWriting(time.Second)
+		s.node("a/1").crash()
+		down := n.crashDaemon()
+		n.fs, n.ram, s.net.taps, reached = disk, ram, nil, true
+		n.spoilCopies()
+		down.heal()
+		s.run(3 * s.failoverAfter)
+	})
+	require.True(t, reached, err)
+	openbug.Shows(t, "put-back-with-memory", func(t openbug.T) { require.NoError(t, err) })
 }

@@ -229,3 +229,53 @@ func TestTwinsFindOutFromTheirMovesWhichIsStale(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasureReachesAStandbyThatWasMadeSinceTheBackup(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		require.NotContains(s, s.node("a/1").daemon.agent.State().Registrars(s.d.name), cluster.Site("c"))
+		backups, disk := s.backups(), s.d.disk.clone()
+		since := wall(s.now)
+		s.await(restWithin, func() error {
+			s.d.copyAhead("c")
+			return s.d.errIfNoCheckpoint("c", since)
+		})
+		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		s.d.remove()
+		s.until("the standby is erased", 2*soon, func() bool { return !slices.ContainsFunc(s.site("c"), func(n *node) bool { return n.holds(s.d) }) })
+	})
+}
+
+func TestANonVoterThatStaysOnWhileTheVotersAreRestoredFollowsThem(t *testing.T) {
+	playOn(t, config{sites: []int{4, 3}, failoverAfter: shortFailover}, 3**plays, func(s stage) {
+		s.d.remove()
+		s.rest()
+		s.stormy = true
+		backups, learner := s.backups(), s.node("a/4")
+		for range 1 + s.rand.IntN(20) {
+			s.command("a", ledger.SetUplink{})
+		}
+		s.run(time.Second)
+		require.False(s, learner.daemon.agent.Votes(learner.name))
+		for _, n := range s.site("a")[:3] {
+			s.after(s.between(0, soon), n.crashOnto(backups[n]).heal)
+		}
+		s.listings = map[cluster.Site]listing{}
+		s.run(2 * soon)
+		s.rest()
+		s.command("a", ledger.SetUplink{})
+		s.run(time.Second)
+		require.Equal(s, s.node("a/1").daemon.agent.State().Snapshot()(), learner.daemon.agent.State().Snapshot()())
+	})
+}
+
+func TestANonVoterGoesOnThroughAPowerCutOfTheVoters(t *testing.T) {
+	playOn(t, config{sites: []int{4, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		s.stormy = true
+		daemon := s.node("a/4").daemon
+		for _, n := range s.site("a")[:3] {
+			s.after(s.between(0, soon), n.crash().heal)
+		}
+		s.run(2 * soon)
+		require.Same(s, daemon, s.node("a/4").daemon)
+	})
+}
