@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -92,6 +93,18 @@ func (s *State) MustEraseAside(name, id string) bool {
 	e, _ := s.Erasure(name, id)
 	d := s.Desktop(name)
 	return s.Guarded() && (d.Spec.ID != id && !slices.Contains(d.Buried, id) || !e.Ended && len(s.KeepingAside(name, id)) > 0)
+}
+
+// Unburied returns, in order, the copies that are aside although this node knows their desktops to be erased. Their own nodes may not.
+func (s *State) Unburied() (found []Aside) {
+	for _, node := range slices.Sorted(maps.Keys(s.Asides)) {
+		for _, c := range s.Asides[node] {
+			if d := s.Desktop(c.Name); d.Spec.ID != c.ID && slices.Contains(d.Buried, c.ID) && s.MustEraseAside(c.Name, c.ID) {
+				found = append(found, c)
+			}
+		}
+	}
+	return found
 }
 
 // Doubts returns why a node must not delete its copy of a desktop, which the ledger does not want there, or nothing if it may (D7).

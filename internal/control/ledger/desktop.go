@@ -84,6 +84,7 @@ type Desktop struct {
 	Former []cluster.Node `cbor:",omitempty"`
 
 	// Buried are the IDs of the name's earlier desktops that are known to have been erased, for a node that returns to an old folder. The slice is replaced, never changed.
+	// A snapshot by a node of protocol version 2 leaves them out, so nodes may differ in them, and no command may go by them.
 	Buried []string `cbor:",omitempty"`
 
 	// Purged is the epoch of the desktop's latest deletion that this site has acted on. No copy from before it is kept as a standby.

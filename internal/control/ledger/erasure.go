@@ -119,7 +119,7 @@ func (t *txn) track(old, d *Desktop) {
 	}
 	if d.Former = nil; old.Spec.ID != d.Spec.ID || d.Presence == Deleted {
 		t.end(old, d, held)
-		if t.Guarded() && old.Presence == Deleted {
+		if old.Presence == Deleted {
 			d.remember(old.Spec.ID)
 		}
 		if t.Version >= GuardedSince && d.Presence == Deleted && (old.Presence != Deleted || old.Spec.ID != d.Spec.ID) {

@@ -133,7 +133,7 @@ func (s *asides) add(c asideCopy) {
 
 // follow sets the alarm for as long as there is anything to look after.
 func (s *asides) follow() {
-	if s.joined != 0 && len(s.kept)+len(s.ledger.Asides[s.cfg.Self.Node]) > 0 {
+	if s.joined != 0 && len(s.kept)+len(s.ledger.Asides) > 0 {
 		s.alarm.In(asideEvery)
 	}
 }
@@ -146,6 +146,9 @@ func (s *asides) work() {
 	if list := s.Aside(); !s.reporting && s.ledger.Version >= ledger.GuardedSince && !slices.Equal(list, s.ledger.Asides[s.cfg.Self.Node]) {
 		s.reporting = true
 		s.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
+	}
+	for _, c := range s.ledger.Unburied() {
+		proposeOnce(s.Agent, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
 	}
 	if s.busy {
 		return
