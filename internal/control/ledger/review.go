@@ -185,9 +185,10 @@ func (t *txn) weighAll(c Enrol) (err error) {
 }
 
 // forgotStandby reports whether a site has a copy of one of this one's desktops, and would be told of neither its deletion nor its setbacks.
+// The copy may be a twin's unless the desktop is in question.
 func (s *State) forgotStandby(at cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return seen.Standby && seen.ID == d.Spec.ID && d.Site == s.Site && (d.Presence == Resident || d.Presence == Deleted) && !slices.Contains(d.Standbys, at)
+	return seen.Standby && seen.ID == d.Spec.ID && d.Unproven != 0 && len(d.Twins) == 0 && !slices.Contains(d.Standbys, at)
 }
 
 // recallStandby has a site told what it has missed.
