@@ -30,7 +30,7 @@ type SetAside struct{ Copies []Aside }
 
 func (SetAside) needs() int { return GuardedSince }
 
-func (c SetAside) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c SetAside) apply(t *txn) error {
 	if t.Asides == nil {
 		t.Asides = map[cluster.Node][]Aside{}
 	}
