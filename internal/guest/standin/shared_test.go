@@ -40,6 +40,7 @@ func TestTenantsOfOneProcessLiveAndEndApart(t *testing.T) {
 	run(a, 1)
 	run(b, 1)
 	r.next(a, probe.Ready)
+	r.next(b, probe.Ready)
 	a.Lease(clock.Now().Add(time.Millisecond))
 	require.True(t, r.next(a, probe.Stopped).LeaseExpired)
 	a.Kill()
