@@ -92,6 +92,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if state.Orphaned(d) {
 			troubles.add("desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'", d.Name)
 		}
+		if time.Since(d.Doubted) < rebootsWithin { // also if it has left since
+			troubles.add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
+		}
 		if d.Presence != ledger.Resident {
 			continue
 		}
@@ -122,9 +125,6 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 				advice = silent.advice(away, advice)
 			}
 			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
-		}
-		if time.Since(d.Doubted) < rebootsWithin {
-			troubles.add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
 		}
 		if cause := d.HeldUp(); cause != "" {
 			troubles.add("disk requests wait for "+cause, d.Name)

@@ -193,10 +193,11 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 	switch n := s.Nodes[b.By.Node]; {
 	case n.Health == Lost:
 	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
-		t.addSites(b.Sites)
-		if b.Cold && t.Version >= GuardedSince {
+		if unasked := t.addSites(b.Sites); b.Cold && t.Version >= GuardedSince {
 			t.suspect()
 			t.startNameSync()
+		} else {
+			t.reviewWith(unasked)
 		}
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})

@@ -92,23 +92,27 @@ func (t *txn) announce(d *Desktop) {
 // AddSites spreads names over sites that have formed since the daemons joined.
 type AddSites struct{ Sites []cluster.Site }
 
-func (c AddSites) apply(t *txn) error { //nolint:unparam // Command needs the result
-	t.addSites(c.Sites)
+func (c AddSites) apply(t *txn) error {
+	t.reviewWith(t.addSites(c.Sites))
 	return nil
 }
 
 // addSites only takes names from this site, so it needs no name sync of its own. One that is under way starts again.
-func (t *txn) addSites(roster []cluster.Site) {
+// Otherwise it returns the sites that are new.
+func (t *txn) addSites(roster []cluster.Site) (unasked []cluster.Site) {
 	dir := &t.Directory
 	sites := slices.Concat(dir.Sites, roster)
 	slices.Sort(sites)
 	sites = slices.DeleteFunc(slices.Compact(sites), func(s cluster.Site) bool { return t.LostSites[s] })
 	if slices.Equal(sites, dir.Sites) {
-		return
+		return nil
 	}
+	known := dir.Sites
 	if dir.setSites(sites); !dir.Founded || len(dir.Awaited) > 0 {
 		t.startNameSync()
+		return nil
 	}
+	return slices.DeleteFunc(slices.Clone(sites), func(s cluster.Site) bool { return slices.Contains(known, s) })
 }
 
 func (t *txn) removeSite(site cluster.Site) {

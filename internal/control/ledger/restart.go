@@ -46,6 +46,15 @@ func (t *txn) yield(elsewhere []Sighting) {
 	}
 }
 
+// reprieve gives a deleted desktop its whole time again, since a lost entry may have restored it.
+func (t *txn) reprieve(d *Desktop) {
+	if d.Deletion != nil {
+		d.Deletion = new(*d.Deletion)
+		d.Deletion.recount(t.now)
+		d.Deletion.Count = t.beginCount(d.Deletion.For)
+	}
+}
+
 // Restart changes a state that no ledger is following. No epoch is used again afterwards.
 func (s *State) Restart(r Restart, now time.Time) {
 	t := &txn{State: s, now: now}
@@ -61,11 +70,7 @@ func (s *State) Restart(r Restart, now time.Time) {
 			d.renew(t.Index)
 			d.Overlap = d.Epoch
 		}
-		if d.Deletion != nil { // or have restored it
-			d.Deletion = new(*d.Deletion)
-			d.Deletion.recount(now)
-			d.Deletion.Count = t.beginCount(d.Deletion.For)
-		}
+		t.reprieve(d)
 	})
 	t.yield(slices.DeleteFunc(slices.Clone(r.Elsewhere), func(seen Sighting) bool { return !s.Left(seen) }))
 	t.Directory.Founded = false     // a lost entry may have granted a name

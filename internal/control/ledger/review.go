@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -18,8 +19,8 @@ type Review struct {
 	Round uint64 // tells its answers from those to an earlier one; zero while there is none
 	Old   bool   `cbor:",omitempty"` // the ledger is known to have lost entries, and its epochs have been lifted
 
-	// Upgrade means that no review has ended in protocol version 3 yet, so that any resident may have a twin (N6).
-	Upgrade bool `cbor:",omitempty"`
+	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
+	Wary bool `cbor:",omitempty"`
 
 	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
 	Vouched bool `cbor:",omitempty"`
@@ -98,13 +99,21 @@ func (t *txn) reviewUpgraded() {
 			d.Unproven = 0
 		}
 	})
-	t.Directory.Review.Vouched, t.Directory.Review.Upgrade = true, true
+	t.Directory.Review.Vouched, t.Directory.Review.Wary = true, true
 	t.startNameSync()
+}
+
+// reviewWith asks sites that are new to the ledger whether they have twins of its desktops, and holds nothing.
+// A site that was restored with its roster from before they formed has ended its review without them.
+func (t *txn) reviewWith(sites []cluster.Site) {
+	if t.Guarded() && len(sites) > 0 && len(t.matching(func(d *Desktop) bool { return d.Presence == Resident })) > 0 {
+		t.Directory.Review, t.Directory.Awaited = Review{Round: t.Index, Vouched: true, Wary: true}, sites
+	}
 }
 
 // InQuestion returns, in order, up to limit of the names after the given one whose desktops a review must hear of.
 func (s *State) InQuestion(after string, limit int) []string {
-	asked := func(d *Desktop) bool { return d.Unproven != 0 || s.Directory.Review.Upgrade && d.Presence == Resident }
+	asked := func(d *Desktop) bool { return d.Unproven != 0 || s.Directory.Review.Wary && d.Presence == Resident }
 	names := slices.AppendSeq(s.matching(asked), maps.Keys(s.Directory.Review.Missing))
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
 	slices.Sort(names)
@@ -127,6 +136,7 @@ func (t *txn) lift() {
 		}
 		if d.Presence == Resident { // its disk was most likely restored with the ledger
 			t.rewind(d)
+			t.reprieve(d)
 		}
 	})
 }
@@ -143,7 +153,7 @@ func (c Outdated) apply(t *txn) error {
 	if d := t.Desktop(c.Name); d.Spec.ID != c.ID || d.Attempt != nil {
 		return ErrStale
 	}
-	reviewing := t.Directory.Review.Round != 0
+	reviewing := t.Directory.Review.Round != 0 && !t.Directory.Review.Wary
 	if !reviewing {
 		t.suspect()
 	}
@@ -255,7 +265,10 @@ func (t *txn) outrank(seen Sighting) {
 	t.lift()
 	_ = t.edit(seen.Name, func(d *Desktop) error {
 		d.Unproven, d.Highest = seen.Epoch, max(d.Highest, seen.Epoch)+1
-		d.Outranks = d.Highest
+		if d.Outranks = d.Highest; d.Presence == Resident { // an earlier restore from the same backup has used the mark that lift gave it
+			d.Rewound = max(d.Rewound, seen.Rewound)
+			t.rewind(d)
+		}
 		t.announce(d)
 		return nil
 	})
@@ -280,7 +293,7 @@ func (t *txn) surrender(seen Sighting) {
 
 // letGo makes a record ready to learn the sighting, and has every node set its copy aside.
 func (t *txn) letGo(d *Desktop, seen Sighting) {
-	d.Stale = slices.Concat(d.Former, d.Copies())
+	d.Stale, d.Doubted = slices.Concat(d.Former, d.Copies()), time.Time{}
 	d.vacate()
 	d.Presence, d.Site, d.Epoch, d.Outranks, d.Purged = Away, seen.Site, 0, 0, 0
 	d.Term, d.Attempt, d.Tell, d.History = store.Term{Epoch: max(d.Highest, seen.Epoch), Index: t.Index}, nil, nil, History{}

@@ -246,3 +246,24 @@ func TestAReviewFindsTheStandbysThatTheLedgerHasLost(t *testing.T) {
 		require.Equal(t, []cluster.Site{"d"}, e.Sites)
 	}
 }
+
+func TestASecondRestoreFromOneBackupTakesAHigherMark(t *testing.T) {
+	restore := func(roll ...Sighting) Sighting {
+		f, name := newReviewFixture(t)
+		f.coldStart()
+		(&txn{State: f.State}).lift()
+		f.hear("b", roll...)
+		return f.Desktop(name).Sighting()
+	}
+	first := restore()
+	require.Greater(t, restore(first).Rewound, first.Rewound)
+}
+
+func TestALedgerThatProvesOldGivesADeletedDesktopItsTimeAgain(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.do(Trash{Name: name, For: time.Hour})
+	later := f.Desktop(name).Deletion.Until
+	f.coldStart()
+	(&txn{State: f.State, now: later}).lift()
+	require.Equal(t, later.Add(time.Hour), f.Desktop(name).Deletion.Until)
+}

@@ -44,7 +44,7 @@ func (s *State) MayBeTwin(seen Sighting) bool {
 	if !s.Guarded() || d.Presence != Resident || seen.Site == s.Site || seen.Site == "" || seen.Sole && seen.ID == d.Spec.ID {
 		return false
 	}
-	return s.Directory.Review.Upgrade || len(d.Twins) > 0 || seen.Deleted && !seen.Sole
+	return s.Directory.Review.Wary || len(d.Twins) > 0 || seen.Deleted && !seen.Sole
 }
 
 // rivals reports whether a sighting in a site's answer to a review is such a one, and cannot be from the resident's own past.
@@ -53,13 +53,13 @@ func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 	if !s.MayBeTwin(seen) || s.LostSites[seen.Site] && seen.Epoch <= d.Outranks {
 		return false
 	}
-	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Upgrade && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
+	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Wary && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
 }
 
-// undead reports whether a review at an upgrade has found that a resident which has run since was erased here, in entries that were lost.
+// undead reports whether a wary review has found that a resident which has run since was erased here, in entries that were lost.
 func (s *State) undead(seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return s.Directory.Review.Upgrade && d.Presence == Resident && d.Unproven == 0 && seen.Deleted && seen.Site == s.Site && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
+	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && seen.Deleted && seen.Site == s.Site && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
 }
 
 // NoteTwin records that the site of the sighting has, or had, a desktop with a resident's name.

@@ -128,3 +128,17 @@ func TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop(t *testing.T) {
 	f.hear("d", twin)
 	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(twin.Name).Presence) })
 }
+
+func TestASiteThatIsNewToTheLedgerIsAskedAboutTwins(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.do(AddSites{[]cluster.Site{"e"}})
+	require.Equal(t, []cluster.Site{"e"}, f.Directory.Awaited)
+	require.NoError(t, f.ErrIfHeld(f.Desktop(name)))
+	require.True(t, f.Grants(f.nameOf(f.Site)))
+
+	other := Sighting{Name: name, ID: specOf(name).ID, Site: "e", Epoch: 1}
+	f.hear("e", other)
+	require.Zero(t, f.Directory.Review)
+	f.says(SettleTwin{By: "e", Sighting: other, Exit: Exit{"m", noon}})
+	require.Equal(t, Stale, f.Doubts("a/1", name, other.ID))
+}

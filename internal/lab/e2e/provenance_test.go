@@ -39,4 +39,6 @@ func TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored(t *testing.T) {
 	w.hit(w.Rollback, restored...)()
 	third()
 	w.alarm(north, "may lack acknowledged writes.*alice")
+	w.must("move", "alice", "south")
+	w.alarm(north, "may lack acknowledged writes.*alice")
 }
