@@ -131,7 +131,7 @@ func (l *orderedLane) replaceWhenStalled(c *laneConn) {
 			acked, since = info.Bytes_acked, time.Now()
 		case !stuck(info, acked):
 			acked, since = info.Bytes_acked, time.Now()
-		case time.Since(since) >= stallAfter+2*time.Duration(info.Rtt)*time.Microsecond && l.peerAnswers(c.ctx):
+		case time.Since(since) >= l.t.stall+2*time.Duration(info.Rtt)*time.Microsecond && l.peerAnswers(c.ctx):
 			if info, err := c.info(); err == nil && stuck(info, acked) {
 				c.abort(errors.New("stalled"))
 			}

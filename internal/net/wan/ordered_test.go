@@ -46,7 +46,8 @@ func TestControlCarriesALargeLedgerInsideASiteOnly(t *testing.T) {
 func TestALaneLosesNothingWhileItsReaderIsBusy(t *testing.T) {
 	t.Parallel()
 	bed := newTestbed(t, "a")
-	a, b := bed.start("a/1"), bed.start("a/2")
+	const stall = 400 * time.Millisecond // which is less than Linux leaves a probe unanswered
+	a, b := bed.start("a/1", func(t *Transport) { t.stall = stall }), bed.start("a/2")
 	connect(a, b, Bulk)
 	p, err := b.peer("a/1")
 	require.NoError(t, err)

@@ -44,7 +44,7 @@ func startTapped(bed *testbed) (*testNode, chan *Conn) {
 
 func TestStalledConnectionIsReplaced(t *testing.T) {
 	bed := newTestbed(t, "a")
-	a := bed.start("a/1", func(t *Transport) { t.silence = time.Hour })
+	a := bed.start("a/1", func(t *Transport) { t.silence, t.stall = time.Hour, stallAfter })
 	b, conns := startTapped(bed)
 	repeat(a, b, Control, "before")
 	stalled := await(t, conns)
@@ -61,7 +61,7 @@ func BenchmarkOutage(b *testing.B) {
 			var worst time.Duration
 			for b.Loop() {
 				bed := newTestbed(b, "a")
-				from := bed.start("a/1")
+				from := bed.start("a/1", func(t *Transport) { t.stall = stallAfter })
 				to, conns := startTapped(bed)
 				repeat(from, to, Control, "before")
 				conn := await(b, conns)

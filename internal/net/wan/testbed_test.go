@@ -101,6 +101,7 @@ func (b *testbed) start(name cluster.Node, adjust ...func(*Transport)) *testNode
 		},
 	}, n.listener, n.socket)
 	require.NoError(b.tb, err)
+	t.stall = time.Hour // a reader that waits for a core inside the kernel looks like an outage, in which a lane may lose messages
 	for _, f := range adjust {
 		f(t)
 	}

@@ -74,6 +74,7 @@ type Transport struct {
 	strangers *places.Pool[string] // by address
 	version   int                  // Version, but for tests
 	silence   time.Duration        // see maxSilence
+	stall     time.Duration        // see stallAfter
 	warnings  rate.Sometimes
 
 	ctx     context.Context // ends when Run stops
@@ -104,7 +105,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 		return nil, fmt.Errorf("the roster does not list %s with the datagram key of its identity", self)
 	}
 	t := &Transport{
-		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence,
+		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence, stall: stallAfter,
 		strangers: places.New[string](maxStrangers+1, maxStrangers),
 		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		peers:     map[cluster.Node]*peer{},
