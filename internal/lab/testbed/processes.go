@@ -3,8 +3,11 @@ package testbed
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strconv"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -55,6 +58,7 @@ func stopDescendants() (stopped []int, err error) {
 			seen[p.pid] = true
 		}
 		if err != nil || len(seen) == before {
+			awaitStop(stopped...)
 			return stopped, err
 		}
 	}
@@ -64,5 +68,24 @@ func stopDescendants() (stopped []int, err error) {
 func signalEach(signal unix.Signal, pids ...int) {
 	for _, pid := range pids {
 		_ = unix.Kill(pid, signal)
+	}
+}
+
+// awaitStop returns once SIGSTOP has taken effect. The signal wakes one thread,
+// and the others run on until that one gets a core and stops them.
+func awaitStop(pids ...int) {
+	runnable := func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State == "R"
+	}
+	for _, pid := range pids {
+		for {
+			threads, _ := procfs.AllThreads(pid) // none, if it has gone
+			if !slices.ContainsFunc(threads, runnable) {
+				break
+			}
+			signalEach(unix.SIGSTOP, pid) // in case another process has let it go on meanwhile
+			time.Sleep(100 * time.Microsecond)
+		}
 	}
 }

@@ -113,6 +113,7 @@ func (s *supervisor) obey(o order) error {
 		if s.daemon != 0 {
 			s.stopped = append(s.stopped, s.daemon)
 			signalEach(unix.SIGSTOP, s.daemon)
+			awaitStop(s.daemon)
 		}
 	case pause:
 		stopped, err := stopDescendants()
