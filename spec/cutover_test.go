@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -132,7 +133,7 @@ func TestEachAssumptionIsNeeded(t *testing.T) {
 }
 
 // searches bounds the memory in use, since one search may take a gigabyte.
-var searches = make(chan struct{}, 6)
+var searches = make(chan struct{}, min(runtime.GOMAXPROCS(0), 10))
 
 // search makes the test parallel, explores every state that the flags allow, and returns pan's report.
 func search(t *testing.T, model, flags, optimise string) string {
