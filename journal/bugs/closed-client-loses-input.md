@@ -8,6 +8,6 @@
 
 **Fix.** A connection to a console or a screen now outlasts its client, and its session too, until the input has been taken. `connect` reads a client that has gone to its end.
 
-**Cost.** Input that the guest never reads keeps a place for five minutes, [unless a newcomer needs it](closed-viewers-fill-desktop.md). One more byte of a connection's padding is in use, and a supervisor of the release before keeps such a connection until its session ends.
+**Cost.** Input that the guest never reads keeps a place for five minutes, which [others can share](closed-viewers-fill-desktop.md). One more byte of a connection's padding is in use, and a supervisor of the release before keeps such a connection until its session ends.
 
 **Test.** `TestASlowServiceGetsAllThatWasWrittenBeforeAClose`, `TestInputThatNobodyTakesKeepsNoPlaceForEver` and `TestAllThatAClientWroteArrivesThoughItsAnswerCannot`.

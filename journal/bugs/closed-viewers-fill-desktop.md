@@ -6,8 +6,8 @@
 
 **Cause.** A session that has ended keeps its place until its input has been taken, and nothing could evict it. The screen also waited for the rest of a message that could never come.
 
-**Fix.** A full desktop gives a newcomer the place of an ended session whose input has stood still for 5 s. A viewer that ends in the middle of a message is closed.
+**Fix.** In a full desktop, ended sessions of one token [share a place](newcomer-drops-left-input.md). A viewer that ends in the middle of a message is closed.
 
-**Cost.** The evicted session's unread input is lost, which it would have been after five minutes. A session whose input the guest is still taking keeps its place.
+**Cost.** None.
 
-**Test.** `TestClientsThatHaveLeftMakeWayOnceTheirInputStandsStill` and `TestAViewerThatEndsInMidMessageIsClosed`.
+**Test.** `TestClientsThatHaveLeftMakeWayAndLoseNoInput` and `TestAViewerThatEndsInMidMessageIsClosed`.

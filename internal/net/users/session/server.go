@@ -153,7 +153,7 @@ func (s *Server) find(h header) *peer {
 
 // admit opens a session, if there is a place for it.
 func (s *Server) admit(now clock.Time, id uint64) *peer {
-	if !slices.Contains(s.peers, nil) && !s.evict() && !s.evictEnded() {
+	if !slices.Contains(s.peers, nil) && !s.evict() && !s.merge() {
 		return nil
 	}
 	i := slices.Index(s.peers, nil)
@@ -177,26 +177,31 @@ func (s *Server) evict() bool {
 	return victim != nil
 }
 
-// evictEnded discards the ended session whose input has stood still for longest, if that is long enough.
-func (s *Server) evictEnded() bool {
-	var victim *peer
-	oldest := s.now.Add(-evictAfter)
+// merge frees a place by having two ended sessions of one token share the other. A dismissal of that one then drops the input of both.
+func (s *Server) merge() bool {
+	first := map[Label]*peer{} // by token alone
 	for _, p := range s.peers {
 		if p.id != 0 {
 			continue
 		}
-		var progress clock.Time
+		var key Label
+		if l := s.table.labels[p.index]; p.isOf(l.Session) {
+			key.Token = l.Token
+		}
+		heir := first[key]
+		if heir == nil {
+			first[key] = p
+			continue
+		}
 		for _, c := range p.conns {
-			progress = max(progress, c.since)
+			c.state.id, c.state.session = maxConn+1+uint64(c.index), uint8(heir.index+1) // an ID that no other has
+			c.peer, c.queued, heir.conns[c.state.id] = heir, false, c
 		}
-		if progress <= oldest {
-			victim, oldest = p, progress
-		}
+		clear(p.conns)
+		s.release(p)
+		return true
 	}
-	if victim != nil {
-		s.discard(victim)
-	}
-	return victim != nil
+	return false
 }
 
 // follow sends a client's packets the way that its newest came.
@@ -224,21 +229,16 @@ func (s *Server) drop(p *peer) {
 	s.release(p)
 }
 
-// dismiss discards the session with that ID, even if it has ended.
+// dismiss drops the session with that ID, even if it has ended, and the services get no more of its input.
 func (s *Server) dismiss(id uint64) {
 	for _, p := range s.peers {
 		if p.isOf(id) {
-			s.discard(p)
+			for _, c := range p.conns {
+				c.state.head, c.state.tail = 0, 0
+			}
+			s.drop(p)
 		}
 	}
-}
-
-// discard is drop, but the services get no more input.
-func (s *Server) discard(p *peer) {
-	for _, c := range p.conns {
-		c.state.head, c.state.tail = 0, 0
-	}
-	s.drop(p)
 }
 
 // release frees the place of a session that has ended, once it has no connection.

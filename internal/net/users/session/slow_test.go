@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,21 +83,45 @@ func TestADismissalDropsTheInputThatWaits(t *testing.T) {
 	}
 }
 
-func TestClientsThatHaveLeftMakeWayOnceTheirInputStandsStill(t *testing.T) {
+// leave has a new client with that token write something that nobody reads, and go.
+func (r *rig) leave(token byte, input string) {
+	c := r.client()
+	r.write(r.mustDial(c, "drip"), []byte(input))
+	r.desktop.Receive(r.now, nil, Label{c.ID(), [20]byte{token}}.Packet())
+	r.run(time.Second)
+	r.dead[c] = true
+	r.desktop.Receive(r.now, nil, c.Farewell())
+}
+
+func TestClientsThatHaveLeftMakeWayAndLoseNoInput(t *testing.T) {
 	r := newRig(t, 1, 16*mib)
-	for range r.plan.sessions {
-		c := r.client()
-		r.write(r.mustDial(c, "drip"), []byte("unread"))
-		r.run(time.Second)
-		r.dead[c] = true
-		r.desktop.Receive(r.now, nil, c.Farewell())
+	for range r.plan.sessions - 1 {
+		r.leave(1, "a")
+		r.leave(2, "b")
+		r.move()
 	}
-	r.drip(1)
-	_, err := r.dial(r.client(), "echo")
-	require.ErrorIs(t, err, ErrFull, "their input is still being taken")
+	r.shown = nil
 	r.run(evictAfter)
 	r.mustDial(r.client(), "echo")
-	require.Len(t, r.drip(1), r.plan.sessions-1, "only one has made way")
+	for _, l := range r.shown {
+		if l.Token[0] == 1 {
+			r.desktop.Receive(r.now, nil, DismissalOf(l.Session))
+		}
+	}
+	require.Equal(t, strings.Repeat("b", r.plan.sessions-1), string(r.drip(1)), "all of one token's, and none of the other's")
+	require.Equal(t, 1, r.desktop.open)
+}
+
+func TestANewcomerIsRefusedRatherThanInputDropped(t *testing.T) {
+	r := newRig(t, 1, 16*mib)
+	for token := range byte(r.plan.sessions) {
+		r.leave(token, "x")
+	}
+	r.run(evictAfter)
+	_, err := r.dial(r.client(), "echo")
+	require.ErrorIs(t, err, ErrFull)
+	require.Len(t, r.drip(1), r.plan.sessions)
+	r.mustDial(r.client(), "echo")
 }
 
 func TestADesktopShowsEachNewHostTheLabelsThatAHostGaveIt(t *testing.T) {
