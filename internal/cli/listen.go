@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // listenLocally listens where no other machine can connect: on a loopback HOST:PORT, or on a unix socket's path.
@@ -47,10 +48,20 @@ func listenPrivately(ctx context.Context, path string) (net.Listener, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	if syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil || !isDeadSocket(ctx, path) || os.Remove(path) != nil {
+	if !lockSoon(ctx, folder) || !isDeadSocket(ctx, path) || os.Remove(path) != nil {
 		return nil, err
 	}
 	return private.Listen(ctx, "unix", path)
+}
+
+// lockSoon waits for other commands, which hold the lock for a moment, but not for a program that keeps it.
+func lockSoon(ctx context.Context, folder *os.File) bool {
+	for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if !errors.Is(err, syscall.EWOULDBLOCK) || ctx.Err() != nil || time.Now().After(deadline) {
+			return err == nil
+		}
+	}
 }
 
 // isDeadSocket reports whether the file is a socket whose process has gone. It asks for the wrong kind of connection, so a live one notices nothing.

@@ -3,6 +3,7 @@
 **Found by** reading, while fixing [revoked-user-types-on](revoked-user-types-on.md).
 
 **How it showed.** A viewer sent thousands of keys and left. While the guest was still taking them, the desktop moved or its host's daemon restarted, and then the token was revoked. The rest of the keys were still typed.
+A tester saw the same with a client that was still connected, when the token was revoked while the host's daemon was down.
 
 **Cause.** Only the host's daemon knew which token a session came by, and it learned that from the session's packets. A client that has left sends no more.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The farewell for an ended token is a dismissal, which drops that input, even of a session that has ended already. The desktop's host sends one too. It remembers the tokens of each desktop's last 64 sessions, since their clients and gateways may be gone.
 
-**Cost.** The host checks those tokens twice a second while the guest is there. What QEMU has been given already is not taken back.
+**Cost.** The host checks those tokens twice a second while the guest is there. What [QEMU has been given](revoked-console-paste-runs-on.md) already is not taken back.
 The host's list does not outlast a move or its daemon, so [the desktop keeps one too](left-input-outlives-token.md). A supervisor of cf2d4c0 takes a dismissal for a plain farewell.
 
 **Test.** `TestADismissalDropsTheInputThatWaits` and `TestAHostDismissesASessionWhoseClientLeftBeforeItsTokenEnded`.

@@ -16,6 +16,9 @@ const (
 	scrollback = 64 << 10
 
 	pipeSize = 64 << 10
+
+	// maxTyped is how much input may wait in the pipe. The rest waits in its connection, where the end of a token can drop it.
+	maxTyped = 512
 )
 
 // A transcript is the part of the console that moves with the guest.
@@ -78,7 +81,8 @@ func (c *console) putBack() {
 // serve keeps one more than its position in the output as a connection's state.
 func (c *console) serve(conn *session.Conn) {
 	if input := conn.Input(); len(input) > 0 {
-		conn.Consume(moved(unix.Write(c.typed, input)))
+		room := max(maxTyped-moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)), 0)
+		conn.Consume(moved(unix.Write(c.typed, input[:min(len(input), room)])))
 	}
 	state := binary.LittleEndian.Uint64(conn.State())
 	position := state - 1

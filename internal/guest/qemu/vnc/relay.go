@@ -8,8 +8,10 @@ package vnc
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -32,10 +34,15 @@ type Conn interface {
 type Relay struct {
 	dial  func() (*net.UnixConn, error)
 	feeds map[uint64]*feed
+
+	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
+	leaving []*feed
 }
 
 // NewRelay returns a relay that has no viewers.
-func NewRelay(dial func() (*net.UnixConn, error)) *Relay { return &Relay{dial, map[uint64]*feed{}} }
+func NewRelay(dial func() (*net.UnixConn, error)) *Relay {
+	return &Relay{dial: dial, feeds: map[uint64]*feed{}}
+}
 
 // Serve does what can be done for a viewer without waiting.
 func (r *Relay) Serve(c Conn) {
@@ -58,11 +65,17 @@ func (r *Relay) Sweep() {
 		}
 		f.served = false
 	}
+	r.leaving = slices.DeleteFunc(r.leaving, func(f *feed) (read bool) {
+		if read = f.unread() == 0; read {
+			f.close()
+		}
+		return read
+	})
 }
 
 func (r *Relay) drop(id uint64) {
 	if f := r.feeds[id]; f != nil {
-		f.close()
+		r.leaving = append(r.leaving, f)
 		delete(r.feeds, id)
 	}
 }
@@ -71,7 +84,7 @@ func (r *Relay) drop(id uint64) {
 // that would repeat: another QEMU would ignore their release, not having seen them pressed.
 func (r *Relay) Settle() {
 	deadline := time.Now().Add(settleWithin)
-	for _, f := range r.feeds {
+	for _, f := range slices.AppendSeq(slices.Clone(r.leaving), maps.Values(r.feeds)) {
 		for _, sym := range f.held {
 			f.send(key(sym, false))
 		}

@@ -116,11 +116,19 @@ func (r *rig) move(screen size) {
 		return conn.(*net.UnixConn), err
 	})
 	r.Cleanup(func() {
-		relay.Sweep()
-		relay.Sweep()
+		relay.hangUp()
 		servers.Wait()
 	})
 	r.server, r.relay = s, relay
+}
+
+// hangUp ends every feed, as the end of the supervisor does.
+func (r *Relay) hangUp() {
+	r.Sweep()
+	r.Sweep()
+	for _, f := range r.leaving {
+		f.close()
+	}
 }
 
 func (r *rig) Input() []byte { return r.input }
