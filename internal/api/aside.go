@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -28,7 +29,7 @@ func (s *server) asideAlarms() []string {
 		for _, c := range copies {
 			if !state.LockedOut(node) {
 				found.add(fmt.Sprintf("%s has set aside copies of disks that %s (they are in the folder aside of its data_dir: "+
-					"save one with 'driftdesk node export', or remove it)", node, doubts[c.Doubt]), realOne(state, c))
+					"save one with 'driftdesk node export', or remove it)", node, cmp.Or(doubts[c.Doubt], doubts[ledger.Unlisted])), realOne(state, c))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -53,7 +54,11 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			} else {
 				show.Line(out, "the folder has no label, so its image and its size could not be checked: check the file systems on it")
 			}
-			show.Line(out, "its position is %d.%d.%d; of several copies, the highest is the latest", got.Position.Term.Epoch, got.Position.Term.Index, got.Position.Seq)
+			if c := got.Checkpoint; c != nil {
+				show.Line(out, "it is a checkpoint, of the disk as it was at %s, in epoch %d", show.Time(timestamppb.New(c.At)), c.Epoch)
+			} else {
+				show.Line(out, "its position is %d.%d.%d; of one site's replicas, the highest is the latest", got.Position.Term.Epoch, got.Position.Term.Index, got.Position.Seq)
+			}
 			if !got.Whole {
 				show.Line(out, "the copy is damaged or was still being filled, so some blocks may be older than they were: prefer another node's copy, or check the file systems on it")
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -36,8 +37,11 @@ type Exported struct {
 	Whole  bool        // its lists of blocks are sound, and it was not catching up
 	Rotten int         // blocks, for which the image's were taken
 
-	// Position tells which of several copies is the latest. A host's disk may lag behind its peers'.
+	// Position tells which of a site's replicas is the latest. A host's disk may lag behind its peers'.
 	Position store.Position
+
+	// Checkpoint takes its place for a standby's, whose position says nothing of the desktop.
+	Checkpoint *ledger.Checkpoint
 }
 
 // To writes the disk to an empty raw file.
@@ -54,12 +58,12 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	if err != nil {
 		return got, err
 	}
-	overlay, whole, err := site.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
+	overlay, err := site.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
 	if err != nil {
 		return got, err
 	}
 	defer overlay.Close()
-	got.Whole, got.Position = whole, overlay.Stamp().Position
+	got.Whole, got.Position, got.Checkpoint = overlay.Whole, overlay.Stamp().Position, overlay.Checkpoint
 	size := max(base.Size(), int64(page.Count(e.Size))*page.Size)
 	if got.Label != nil {
 		size = max(size, got.Label.DiskBytes)

@@ -39,10 +39,12 @@ type asideCopy struct {
 
 func readAside(fs vfs.FS, dir, folder string) asideCopy {
 	c := asideCopy{folder: folder}
-	was, rest, _ := strings.Cut(folder, "@")
+	was, rest, _ := strings.Cut(strings.ToValidUTF8(folder, "?"), "@") // an operator may put anything here, and the API carries only UTF-8
 	doubt, rest, _ := strings.Cut(rest, "-")
 	_, _ = fmt.Sscanf(rest, "%d-", &c.epoch)
-	c.Name, c.ID = SplitFolder(was)
+	if c.Name, c.ID = SplitFolder(was); c.Name == "" {
+		c.Name, c.ID = was, ""
+	}
 	c.Doubt = cmp.Or(ledger.Doubt(doubt), ledger.Unlisted)
 	c.label, _ = ReadLabel(fs, path.Join(dir, folder))
 	checkpoints, _ := fs.List(path.Join(dir, folder, "checkpoints"))

@@ -7,13 +7,20 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
+// A Copy is an overlay that has been opened for reading.
+type Copy struct {
+	*store.Store
+	Whole      bool               // or else blocks may be old
+	Checkpoint *ledger.Checkpoint // if it is one; its position is then only its standby's
+}
+
 // OpenCopy opens the best overlay in a desktop's folder that no daemon uses, for reading: its checkpoint if it has a sound one, since
-// a standby's own disk is a mixture of moments, and otherwise what is left of that disk. Unless whole is true, blocks may be old.
-func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (_ *store.Store, whole bool, _ error) {
-	var best *store.Store
+// a standby's own disk is a mixture of moments, and otherwise what is left of that disk.
+func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (best Copy, err error) {
 	folders, _ := fs.List(path.Join(dir, "checkpoints"))
 	newest := 0
 	for _, folder := range folders {
@@ -24,17 +31,17 @@ func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (_ *store.Store, whole boo
 			continue
 		}
 		if s, err := store.OpenSnapshot(fs, at, page.Count(diskBytes), m.End); err == nil {
-			if best != nil {
+			if best.Store != nil {
 				_ = best.Close() // it was only read
 			}
-			best, newest = s, serial
+			best, newest = Copy{s, true, &m.Checkpoint}, serial
 		}
 	}
-	if best != nil {
-		return best, true, nil
+	if best.Store != nil {
+		return best, nil
 	}
 	s, whole, err := store.Salvage(fs, path.Join(dir, "disk"), page.Count(diskBytes))
-	return s, whole && len(folders) == 0, err
+	return Copy{s, whole && len(folders) == 0, nil}, err
 }
 
 // removeDurably removes the checkpoints of a desktop that has arrived. One that a power cut brought back would be taken for the better copy.

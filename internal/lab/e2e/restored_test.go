@@ -94,6 +94,15 @@ func TestASiteThatIsRestoredWithinOneEpochReplacesNoLaterCheckpoint(t *testing.T
 	})
 	w.must("move", "alice", string(west))
 	w.alarm(west, "has set aside copies of disks that may be later.*alice")
+	var folders []string
+	for _, node := range w.Nodes(west) {
+		found, _ := filepath.Glob(filepath.Join(w.nodes[node].DataDir, "aside", "alice.*"))
+		folders = append(folders, found...)
+	}
+	require.NotEmpty(t, folders)
+	said := w.must("node", "export", folders[0], filepath.Join(w.dir, "alice.raw"))
+	require.Contains(t, said, "it is a checkpoint, of the disk as it was at")
+	require.NotContains(t, said, "position", "which is the standby's own")
 }
 
 func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {

@@ -29,7 +29,7 @@ func (s stage) savedOn(n *node, d *desktop) error {
 	dir := path.Join(dataDir, "aside", n.aside(d)[0])
 	label, err := site.ReadLabel(n.fs, dir)
 	require.NoError(s, err)
-	saved, _, err := site.OpenCopy(n.fs, dir, label.DiskBytes)
+	saved, err := site.OpenCopy(n.fs, dir, label.DiskBytes)
 	require.NoError(s, err)
 	var content []store.Block
 	content, err = saved.Get(blocks)
@@ -214,5 +214,18 @@ func TestAnOldFolderLosesWhatHasBeenErasedSince(t *testing.T) {
 		s.rest()
 		s.run(soon)
 		require.False(s, s.node("a/2").holds(s.d) || s.node("b/2").holds(s.d))
+	})
+}
+
+func TestAFileOfAnyNameInAsideIsReportedInText(t *testing.T) {
+	playOn(t, config{sites: []int{3}, failoverAfter: time.Minute}, 1, func(s stage) {
+		n := s.node("a/2")
+		for _, name := range []string{"m\xfcller.raw", "notes"} {
+			s.must(vfs.WriteFile(n.fs, dataDir+"/aside/"+name, nil))
+		}
+		s.stormy = true
+		n.crashDaemon().heal()
+		s.rest()
+		require.Equal(s, []ledger.Aside{{Name: "m?ller", ID: "raw", Doubt: ledger.Unlisted}, {Name: "notes", Doubt: ledger.Unlisted}}, n.daemon.agent.Aside())
 	})
 }

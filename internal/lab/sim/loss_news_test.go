@@ -155,9 +155,10 @@ func TestAStandbySetsItsCheckpointAsideWhenItsDesktopHasGoneBack(t *testing.T) {
 			folders, err := n.fs.List(dataDir + "/aside")
 			require.NoError(s, err)
 			require.Len(s, folders, 1)
-			kept, whole, err := site.OpenCopy(n.fs, dataDir+"/aside/"+folders[0], s.d.spec().DiskBytes)
+			kept, err := site.OpenCopy(n.fs, dataDir+"/aside/"+folders[0], s.d.spec().DiskBytes)
 			require.NoError(s, err)
-			require.True(s, whole)
+			require.True(s, kept.Whole)
+			require.NotZero(s, kept.Checkpoint.At, "it says which moment it is of")
 			require.NoError(s, kept.Close())
 		}
 		s.command("a", ledger.Delete{Name: s.d.name})
