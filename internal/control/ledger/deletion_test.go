@@ -103,7 +103,7 @@ func TestAPurgeOutlastsLateCopiesAndLateAnswers(t *testing.T) {
 	at := func(epoch cluster.Epoch) Sighting { return Sighting{Name: "ann", ID: "ann0", Site: "b", Epoch: epoch} }
 	keep := func(epoch cluster.Epoch) Keep { return Keep{Sighting: at(epoch), Spec: specOf("ann")} }
 	f.do(keep(1))
-	f.do(Discard{"ann", f.Desktop("ann").Term})
+	f.do(Discard{Name: "ann", Term: f.Desktop("ann").Term})
 	f.do(Learn{at(3)})
 	require.False(t, f.Heeded(at(2)), "news of a later epoch erases nothing")
 	f.do(Purge{at(2)})

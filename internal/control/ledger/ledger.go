@@ -194,8 +194,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 	case n.Health == Lost:
 	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
 		if unasked := t.addSites(b.Sites); b.Cold && t.Version >= GuardedSince {
-			t.suspect()
-			t.startNameSync()
+			t.reviewRestarted()
 		} else {
 			t.reviewWith(unasked)
 		}

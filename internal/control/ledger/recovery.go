@@ -20,8 +20,8 @@ var ErrNotLost = errors.New("is not a lost desktop of which this site has a copy
 
 // A Checkpoint describes a desktop at one moment, whose disk a standby's replicas have kept (R1). They keep this too, and the ledger does not.
 type Checkpoint struct {
-	Root    page.Hash // of the overlay
-	Epoch   cluster.Epoch
+	Root    page.Hash     // of the overlay
+	Epoch   cluster.Epoch // of its sighting, which unlike its own is above any that lost entries have used
 	At      time.Time     // by its host's clock
 	Stopped bool          `cbor:",omitempty"`
 	Commute Commute       `cbor:",omitzero"`
@@ -35,7 +35,7 @@ type Checkpoint struct {
 
 // Checkpoint describes a resident whose overlay had the root at the given time.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
-	return Checkpoint{root, d.Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions}
+	return Checkpoint{root, d.Sighting().Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions}
 }
 
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.

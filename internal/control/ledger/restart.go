@@ -66,9 +66,8 @@ func (s *State) Restart(r Restart, now time.Time) {
 		t.Directory.Review.Old = true
 	}
 	t.editAll(func(*Desktop) bool { return true }, func(d *Desktop) {
-		if d.Highest += epochLead; d.Recovering() { // a lost entry may have booted its epoch
-			d.renew(t.Index)
-			d.Overlap = d.Epoch
+		if d.Highest += epochLead; d.Recovering() {
+			t.repeatFailover(d)
 		}
 		t.reprieve(d)
 	})

@@ -89,6 +89,20 @@ func (t *txn) suspect() {
 	r.Round, r.Vouched = max(t.Index, r.Round+1), false
 }
 
+// reviewRestarted follows a restart of all the site's nodes. A desktop that is held is compared with an epoch from before its failover already.
+func (t *txn) reviewRestarted() {
+	failingOver := t.matching(func(d *Desktop) bool { return d.Recovering() && !d.Held })
+	t.suspect()
+	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
+	t.startNameSync()
+}
+
+// repeatFailover takes a new epoch for one that is under way, since a lost entry may have booted its own.
+func (t *txn) repeatFailover(d *Desktop) {
+	d.renew(t.Index)
+	d.Overlap = d.Epoch
+}
+
 // reviewUpgraded begins the review that a ledger could not hold if it was restored or forced in an earlier version.
 // It holds nothing, since an upgrade waits for no other site. The boot after a restore has taken an epoch already, so that one is not proof either.
 // Only a desktop whose host has just restarted is in question, but any may have a twin.

@@ -26,6 +26,11 @@ func (s *Setbacks) merge(other Setbacks) {
 	}
 }
 
+// WentBackFrom reports whether the desktop is known to have gone on from a disk that may be earlier than the checkpoint's (R7, R8).
+func (h *History) WentBackFrom(c Checkpoint) bool {
+	return h.Rewound > c.Rewound || h.Resumptions.Lack(c)
+}
+
 // noteTrashed lets the news of a deletion outlive this site.
 func (t *txn) noteTrashed(d *Desktop) {
 	if t.Guarded() {
@@ -81,7 +86,7 @@ type Handover struct {
 // handOver tells the desktop's standbys' sites, whose checkpoints name the last user, that it has another.
 func (t *txn) handOver(d *Desktop, user string) {
 	if t.Guarded() && d.User != "" {
-		t.owe(Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, d.Epoch, user}}, d.Standbys)
+		t.owe(Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, d.Sighting().Epoch, user}}, d.Standbys)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -60,6 +61,16 @@ func TestARecoveryDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
 	f.do(Revoke{Revocations: owner.Revoked.Owed["b"]})
 	f.claimBob(lostBob)
 	require.Equal(t, Access{User: "max"}, f.grantBob().Access)
+}
+
+func TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack(t *testing.T) {
+	owner := newFixture(t, 3).upgraded()
+	d := owner.create("bob")
+	d.Outranks, d.User, d.Standbys = epochLead, "lee", []cluster.Site{"b"}
+	c := d.Checkpoint(page.Hash{}, noon)
+	owner.do(SetUser{Name: "bob", User: "max"})
+	d.HandedOver = owner.Revoked.Owed["b"][0]
+	require.Equal(t, "max", d.access(c).User)
 }
 
 // Another site was granted the name, and has deleted and restored the desktop. That news comes before the registrar's refusal.

@@ -103,6 +103,10 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 type Discard struct {
 	Name string
 	Term store.Term
+
+	// These are what its desktop's site has just said. By them each node tells whether to set its checkpoint aside (R7, R8).
+	Setbacks    Setbacks    `cbor:",omitzero"`
+	Resumptions Resumptions `cbor:",omitempty"`
 }
 
 func (c Discard) apply(t *txn) error {
@@ -110,7 +114,10 @@ func (c Discard) apply(t *txn) error {
 		if d.Presence != Away || d.Attempt != nil || d.Term != c.Term || t.Orphaned(d) {
 			return ErrStale
 		}
-		d.vacate()
+		if d.vacate(); t.Guarded() {
+			d.merge(c.Setbacks)
+			d.Resumptions = c.Resumptions
+		}
 		return nil
 	})
 }

@@ -67,8 +67,8 @@ type checkpoints struct {
 // Moment describes a desktop that this node hosts, and whose overlay has just been read. The caller adds the root.
 func (a *Agent) Moment(name string, at time.Time) ledger.Checkpoint {
 	c := a.ledger.Desktop(name).Checkpoint(page.Hash{}, at)
-	if r := a.Replica(name); r != nil && r.Writer() != nil && r.Writer().Term().Epoch == c.Epoch {
-		c.Acknowledged = ledger.Reach{Site: a.site(), Position: r.Writer().Acknowledged()}
+	if r := a.Replica(name); r != nil {
+		c.Acknowledged = ledger.Reach{Site: a.site(), Position: r.Acknowledged()}
 	}
 	return c
 }

@@ -52,6 +52,10 @@ type (
 		Standing ledger.Standing `cbor:",omitempty"`
 		Hostless bool            `cbor:",omitempty"` // no node that is up has begun its epoch, so its disk may be lost
 
+		// Held means that its site may have been restored, so that it may have setbacks which it does not know of yet (N5).
+		Held        bool               `cbor:",omitempty"`
+		Resumptions ledger.Resumptions `cbor:",omitempty"`
+
 		// Registrar means that the site is told of the desktop's moves, and Final that it would know of any desktop of the name.
 		Registrar, Final bool `cbor:",omitempty"`
 
@@ -80,6 +84,7 @@ func (a *Agent) locate(q Locate) Located {
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started
+	l.Held, l.Resumptions = rec.Held, rec.Resumptions
 	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
 		l.Node = a.cfg.Self.Node
 	}
@@ -187,4 +192,10 @@ func (s *search) answered(l Located) {
 func (s *search) end(l Located, err error) {
 	delete(s.searches, s.query.Search)
 	s.done(l, err)
+}
+
+// Eviction returns the command that gives up a standby of the desktop that was found, unless that may be its last copy (R2).
+func (l Located) Eviction(standby *ledger.Desktop) (_ ledger.Discard, may bool) {
+	c := ledger.Discard{Name: standby.Name, Term: standby.Term, Setbacks: l.Setbacks, Resumptions: l.Resumptions}
+	return c, l.ID == standby.Spec.ID && !l.Hostless && !l.Held
 }

@@ -5,29 +5,17 @@ import (
 	"path"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // superseded reports whether the checkpoint that is kept may be later than the disk that its desktop went on from, and has yet to be set aside (R7).
 func (d *desktop) superseded() bool {
-	k, mark := &d.checkpoints, d.record.Rewound
+	k, rec := &d.checkpoints, d.record
 	if k.kept == nil || k.kept.Shelved {
 		return false
 	}
-	if k.wanted != nil {
-		mark = max(mark, k.wanted.Rewound)
-	}
-	c := k.kept.Checkpoint
-	if d.record.PassedOver(c) { // the operator may not have been shown it
-		mark = max(mark, d.record.Revival.Epoch)
-	}
-	return mark > c.Rewound || d.wentOnWithout(c)
-}
-
-// wentOnWithout reports whether the desktop, or its next checkpoint, lacks a write that was acknowledged before this one (R8).
-func (d *desktop) wentOnWithout(c ledger.Checkpoint) bool {
-	wanted := d.checkpoints.wanted
-	return d.record.Resumptions.Lack(c) || wanted != nil && wanted.Resumptions.Lack(c)
+	c, next := k.kept.Checkpoint, k.wanted
+	passedOver := rec.PassedOver(c) && rec.Revival.Epoch > c.Rewound // the operator may not have been shown it
+	return passedOver || rec.WentBackFrom(c) || next != nil && (next.Rewound > c.Rewound || next.Resumptions.Lack(c))
 }
 
 // restoreMark gives a new checkpoint the mark that is known here, if it is from a later epoch.
@@ -35,9 +23,6 @@ func (d *desktop) wentOnWithout(c ledger.Checkpoint) bool {
 func (d *desktop) restoreMark(c *ledger.Checkpoint) {
 	if mark := d.record.Rewound; c.Epoch > mark {
 		c.Rewound = max(c.Rewound, mark)
-	}
-	if kept := d.checkpoints.kept; kept != nil && kept.Checkpoint.Epoch == c.Epoch && c.Acknowledged.Position == (store.Position{}) {
-		c.Acknowledged = kept.Checkpoint.Acknowledged // a host's new daemon does not know it yet
 	}
 }
 
@@ -82,11 +67,15 @@ func (d *desktop) shelveCheckpoint() {
 	})
 }
 
-// holdsLater reports whether a desktop's folder has a checkpoint that its recovery passed over, as on a node that was down. It blocks.
+// holdsLater is superseded for a folder that is to go, as after an eviction or on a node that was down. It blocks.
 func (a *Agent) holdsLater(rec *ledger.Desktop, dir string) bool {
-	if path.Base(dir) != Folder(rec.Name, rec.Spec.ID) || rec.Recovery == nil && rec.Revival.Epoch == 0 {
+	if path.Base(dir) != Folder(rec.Name, rec.Spec.ID) || rec.Presence == ledger.Deleted {
 		return false
 	}
 	m, _, _ := latestManifest(a.cfg.FS, path.Join(dir, "checkpoints"))
-	return m != nil && rec.PassedOver(m.Checkpoint) && !m.Shelved && m.Checkpoint.Rewound < max(rec.Revival.Epoch, m.Checkpoint.Epoch+1)
+	if m == nil || m.Shelved {
+		return false
+	}
+	c := m.Checkpoint
+	return rec.WentBackFrom(c) || rec.PassedOver(c) && c.Rewound < max(rec.Revival.Epoch, c.Epoch+1)
 }

@@ -61,10 +61,10 @@ func (s *Shelf) keepToQuota(ctx context.Context) {
 		if inv.bytes() > inv.quota() && s.shedOrphans(inv.holdings) {
 			continue
 		}
-		found := s.findable(ctx, excess)
+		discards := s.discards(ctx, excess)
 		for i, h := range excess {
-			if found[i] {
-				s.evict(ctx, h, inv.disk < 0)
+			if discards[i] != nil {
+				s.evict(ctx, h, *discards[i], inv.disk < 0)
 			} else {
 				s.shed(h)
 			}
@@ -117,15 +117,18 @@ func (s *Shelf) inventoryAfter(recent map[string]eviction) inventory {
 	return inv
 }
 
-// findable reports for each standby whether its desktop can be found on a host. Any other may be the last copy of one whose site or disks have been lost (R2).
-func (s *Shelf) findable(ctx context.Context, holdings []holding) []bool {
-	found := make([]bool, len(holdings))
+// discards returns the command that gives up each standby whose desktop can be found on a host.
+// Any other has nil, since it may be the last copy of one whose site or disks have been lost (R2).
+func (s *Shelf) discards(ctx context.Context, holdings []holding) []*ledger.Discard {
+	found := make([]*ledger.Discard, len(holdings))
 	var searches errgroup.Group
 	searches.SetLimit(maxSearches)
 	for i, h := range holdings {
 		searches.Go(func() error {
 			at, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(site.Located, error)) { s.cfg.Site.Agent.Vouch(h.record.Name, pki.TokenID{}, done) })
-			found[i] = err == nil && at.ID == h.record.Spec.ID && !at.Hostless
+			if c, may := at.Eviction(h.record); err == nil && may {
+				found[i] = &c
+			}
 			return nil
 		})
 	}
@@ -137,7 +140,7 @@ func (s *Shelf) findable(ctx context.Context, holdings []holding) []bool {
 // Failing that, it has the site give up the standby. The ledger refuses either if the record has changed meanwhile.
 //
 // A disk that is overfull would be too full even with no standby. That is a fault of this node, which costs the site no standby while its other holders have room.
-func (s *Shelf) evict(ctx context.Context, h holding, overfull bool) {
+func (s *Shelf) evict(ctx context.Context, h holding, discard ledger.Discard, overfull bool) {
 	d, log := h.record, s.cfg.Log.With("desktop", h.record.Name, "worth", h.worth, "bytes", h.bytes)
 	rooms, roomyHolders := s.rooms(ctx, h.worth), 0
 	for _, node := range d.Copies() {
@@ -158,7 +161,7 @@ func (s *Shelf) evict(ctx context.Context, h holding, overfull bool) {
 	if overfull && roomyHolders >= ledger.Replication-1 {
 		return
 	}
-	if s.cfg.Site.Apply(ctx, ledger.Discard{Name: d.Name, Term: d.Term}) == nil {
+	if s.cfg.Site.Apply(ctx, discard) == nil {
 		log.Info("gave up a standby, for lack of disk")
 	}
 }

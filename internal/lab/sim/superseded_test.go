@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// backsUp returns a function that restores the desktop's site to now.
+func (s stage) backsUp() (restore func()) {
+	backups, disk := s.backups(), s.d.disk.clone()
+	return func() {
+		s.reboots(func(n *node) { n.fs, s.d.disk, s.d.epoch, s.d.index = backups[n], disk.clone(), 0, 0 })
+	}
+}
+
+// evicts has site b give up its standby as a node that is short of disk does, and reports whether it may.
+func (s stage) evicts() (may bool) {
+	var asked bool
+	keeper := s.node(s.record("b/1").Host.Node).daemon
+	keeper.post(func() {
+		rec := keeper.agent.State().Desktop(s.d.name)
+		keeper.agent.Vouch(rec.Name, pki.TokenID{}, func(l site.Located, err error) {
+			var c ledger.Discard
+			if c, may = l.Eviction(rec); may && err == nil {
+				keeper.agent.Propose(c, s.must)
+			}
+			asked = true
+		})
+	})
+	s.until("the search ends", 2*soon, func() bool { return asked })
+	s.run(time.Second)
+	return may
+}
+
+func TestAnEvictionAfterARestoreDropsNoLaterCheckpoint(t *testing.T) {
+	for name, down := range map[string]bool{"on any node": false, "on a node whose daemon is down": true} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				restore := s.backsUp()
+				s.keepsWriting(time.Second)
+				s.checkpoints()
+				restore()
+				s.rest()
+				if s.stormy = true; down {
+					s.after(soon, s.node(s.record("b/1").Replicas[2].Node).crashDaemon().heal)
+				}
+				require.True(s, s.evicts())
+				s.run(3 * soon)
+				s.hasSetLaterAside(s.site("b")...)
+				s.d.remove()
+			})
+		})
+	}
+}
+
+func TestAStandbyIsNotEvictedWhileItsDesktopsSiteMayHaveBeenRestored(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.checkpoints()
+		deaf := lose[site.NameList](s)
+		s.reboots(func(*node) {})
+		require.False(s, s.evicts())
+		deaf.stop()
+		s.rest()
+		require.True(s, s.evicts())
+		for _, n := range s.site("b") {
+			require.False(s, n.holds(s.d), n)
+			require.Empty(s, n.aside(s.d), n)
+		}
+	})
+}
+
+// The restored ledger would use the failover's epoch a second time.
+func TestABackupThatWasMadeInAFailoverReplacesNoLaterCheckpoint(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		stuck := lose[site.Reading](s)
+		s.powerCut("a", func(*node) {})
+		s.until("the failover begins", restWithin, func() bool { return s.d.record.Recovering() })
+		s.run(soon)
+		restore := s.backsUp()
+		stuck.stop()
+		s.rest()
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		restore()
+		s.checkpoints()
+		s.hasSetLaterAside(s.site("b")...)
+		s.d.remove()
+	})
+}
+
+// The desktop boots before the review has shown how many epochs were lost, and so in one that is below its checkpoint's.
+func TestARestoredDesktopGetsNewCheckpointsThoughItsEpochHasGoneBack(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		restore := s.backsUp()
+		for range 2 {
+			s.reboots(func(*node) {})
+		}
+		s.checkpoints()
+		deaf := lose[site.NameList](s)
+		restore()
+		deaf.stop()
+		s.checkpoints()
+		s.hasSetLaterAside(s.site("b")...)
+		s.d.remove()
+	})
+}
+
+func TestACheckpointByAHostsNewDaemonIsNotReplacedAfterARestore(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.checkpoints()
+		restore := s.backsUp()
+		s.keepsWriting(time.Second)
+		s.stormy, s.d.idle = true, true
+		s.run(time.Second)
+		unheard := lose[replica.Appended](s, to("a/1"))
+		s.node("a/1").crashDaemon().heal()
+		s.checkpoints()
+		unheard.stop()
+		s.d.idle = false
+		restore()
+		s.checkpoints()
+		s.hasSetLaterAside(s.site("b")...)
+		s.d.remove()
+	})
+}

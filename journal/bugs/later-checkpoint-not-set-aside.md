@@ -1,0 +1,14 @@
+# A later checkpoint was dropped or replaced after a restore
+
+**Found by** a tester, whose script was lost. Reading the code for its cause gave four ways, each of which then showed in the simulation.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A standby was evicted between its desktop's restore and its next checkpoint, and the later one went with it. So did one on a node whose daemon was down | A standby heard of resumptions only with a checkpoint, and a folder that was given up was checked only against a recovery | The search before an eviction brings the mark and the resumptions, the ledger keeps them, and every removal checks them. A held desktop's standby is not evicted |
+| The backup was made while the desktop waited for a failover, and the next checkpoint replaced the later one | The restored ledger booted that epoch a second time, so neither the review nor R8 saw a step back | Failovers take new epochs when a whole site restarts, as after `site recover` |
+| A checkpoint that the host's new daemon had taken at once was replaced | It had no position until a write was acknowledged, and took that of the checkpoint before | It has the position of the host's disk |
+| The desktop booted before the review had answered, and got no new checkpoint until its next boot or move. A lost site would have cost every write since the restore | Its own epoch was below the old checkpoint's, so each new one was taken for a late message | A checkpoint, and a change of user, have the epoch in which the desktop is announced |
+
+**Cost.** A search's answer has up to 16 positions more. An eviction that sets a checkpoint aside frees no disk until an operator removes it. While a restarted site waits for a silent one, its desktops' standbys give up only their memory.
+
+**Test.** `internal/lab/sim/superseded_test.go`, and `TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack`.
