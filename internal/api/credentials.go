@@ -67,6 +67,7 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	}
+	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
 	return atSigner(ctx, s, "", peer.RevokeCredentials, q, func(signer roster.Signer) (*apiv1.RevokeCredentialsResponse, error) {
 		ended, err := signer.Revoke(q.GetOperator(), pki.CredentialID(q.GetId()), by, given)
 		if err != nil {
@@ -74,7 +75,7 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
 		s.note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
-		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...)}, nil
+		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
 }
 

@@ -155,13 +155,28 @@ func (s *server) ExpelNode(ctx context.Context, q *apiv1.ExpelNodeRequest) (*api
 				return nil, err
 			}
 		}
+		// A node exits when it hears of its expulsion. If the answer must pass through it, the sites are tried beforehand.
+		answer, through := new(apiv1.ExpelNodeResponse), slices.Contains(callerOf(ctx).via, node)
+		if through && !q.GetOnlyIfEmptied() {
+			answer.UnreachableSites = s.spreadRoster(ctx)
+		}
 		if err := signer.Expel(node, by); err != nil {
 			return nil, err
 		}
 		s.Log.Info("an operator removed a node from the cluster", "operator", by, "node", node)
 		s.note(ctx, "node.expel", string(node), "")
-		return new(apiv1.ExpelNodeResponse), nil
+		if !through && !q.GetOnlyIfEmptied() {
+			answer.UnreachableSites = s.spreadRoster(ctx)
+		}
+		return answer, nil
 	})
+}
+
+// spreadRoster gives the sites their time to hear all that this node's roster says, and returns those that have not.
+func (s *server) spreadRoster(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return texts(s.Members.Spread(ctx, s.sites()))
 }
 
 // errIfNotEmptied refuses the last step of a removal that has been taken back.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -83,7 +84,7 @@ func newOperatorRevokeCommand() *cobra.Command {
 		Short: "End an operator's credentials, and cut their connections",
 		Long: `End every credential that an operator has, or with --id only one, and cut their connections.
 
-Sites that are cut off refuse them as soon as they hear from any other node.`,
+If a site has not heard within 4 s, the command ends with code 4. They work there until it hears from a node that has.`,
 		Example: `  driftdesk operator revoke ana
   driftdesk operator revoke ana --id 7xq2mdkz4hw3fj6a`,
 		Args: takes("NAME"),
@@ -97,10 +98,10 @@ Sites that are cut off refuse them as soon as they hear from any other node.`,
 		if err != nil {
 			return err
 		}
-		return output(answer, func(w io.Writer) {
+		return cmp.Or(output(answer, func(w io.Writer) {
 			for _, c := range answer.GetCredentials() {
 				show.Line(w, "credential %s of %s is revoked", c.GetId(), c.GetOperator())
 			}
-		})
+		}), unheard("revocation", answer.GetUnreachableSites()))
 	})
 }

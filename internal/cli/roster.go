@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -67,7 +68,7 @@ func newRosterExpelCommand() *cobra.Command {
 		Long: `Lock a node out at once and for good, as when it has been stolen.
 
 Nothing is moved first: its desktops boot elsewhere from their disks, and lose their memory. Its name cannot be used again.
-Sites that are cut off lock it out as soon as they hear from any other node.`,
+If a site has not heard within 4 s, the command ends with code 4. That site locks it out once it hears from a node that has.`,
 		Example: "  driftdesk roster expel downtown/4 --yes",
 		Args:    takes("SITE/NAME"),
 	}
@@ -76,10 +77,19 @@ Sites that are cut off lock it out as soon as they hear from any other node.`,
 		if !*confirm {
 			return exitf(exitUsage, "this cannot be undone, and reboots the node's desktops elsewhere: add --yes")
 		}
-		if _, err := api.ExpelNode(cmd.Context(), &apiv1.ExpelNodeRequest{Node: args[0]}); err != nil {
+		answer, err := api.ExpelNode(cmd.Context(), &apiv1.ExpelNodeRequest{Node: args[0]})
+		if err = cmp.Or(err, unheard("expulsion", answer.GetUnreachableSites())); err != nil {
 			return err
 		}
 		show.Line(cmd.OutOrStdout(), "%s is locked out", args[0])
 		return nil
 	})
+}
+
+// unheard is the error of a change to the roster that some sites have not confirmed.
+func unheard(change string, sites []string) error {
+	if missed := incomplete(sites); missed != nil {
+		return fmt.Errorf("the %s is signed, but there was %w: it has no effect there until the news gets through, and repeating the command tells whether it has", change, missed)
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
 
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
@@ -20,7 +21,9 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 		Admit: func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error) {
 			id, host, err := api.Admit(ctx, n.site.At(loop.Low), n.identity, token, desktop)
 			if err == nil && id.IsOperator() {
-				err = n.checkToken(desktop, id)
+				if err = n.checkToken(desktop, id); errors.Is(err, gateway.ErrUnsure) {
+					err = gateway.ErrUndecided
+				}
 			}
 			return id, host, err
 		},
@@ -36,14 +39,15 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 		return id.ExpiredError()
 	}
 	if id.IsOperator() {
-		return n.book.View().CheckAdmin(id)
+		err = n.book.View().CheckAdmin(id)
+	} else {
+		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
+			if err = gateway.ErrUnsure; n.site.Agent.Current() {
+				err = n.site.Agent.CheckToken(desktop, id)
+			}
+		})
 	}
-	n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
-		if err = gateway.ErrUnsure; n.site.Agent.Current() {
-			err = n.site.Agent.CheckToken(desktop, id)
-		}
-	})
-	if errors.Is(err, ledger.ErrUndecided) {
+	if errors.Is(err, ledger.ErrUndecided) || errors.Is(err, roster.ErrUnknown) {
 		return gateway.ErrUnsure
 	}
 	return err

@@ -1302,9 +1302,11 @@ func (x *ExpelNodeRequest) GetOnlyIfEmptied() bool {
 }
 
 type ExpelNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sites of which most nodes have yet to confirm that they have heard. Empty with only_if_emptied.
+	UnreachableSites []string `protobuf:"bytes,1,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExpelNodeResponse) Reset() {
@@ -1335,6 +1337,13 @@ func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExpelNodeResponse.ProtoReflect.Descriptor instead.
 func (*ExpelNodeResponse) Descriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExpelNodeResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
 }
 
 type Credential struct {
@@ -1711,10 +1720,12 @@ func (x *RevokeCredentialsRequest) GetSeen() string {
 }
 
 type RevokeCredentialsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credentials   []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The sites of which most nodes have yet to confirm that they have heard.
+	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevokeCredentialsResponse) Reset() {
@@ -1750,6 +1761,13 @@ func (*RevokeCredentialsResponse) Descriptor() ([]byte, []int) {
 func (x *RevokeCredentialsResponse) GetCredentials() []*Credential {
 	if x != nil {
 		return x.Credentials
+	}
+	return nil
+}
+
+func (x *RevokeCredentialsResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
 	}
 	return nil
 }
@@ -13581,8 +13599,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x15ReaddressNodeResponse\"N\n" +
 	"\x10ExpelNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12&\n" +
-	"\x0fonly_if_emptied\x18\x02 \x01(\bR\ronlyIfEmptied\"\x13\n" +
-	"\x11ExpelNodeResponse\"\x83\x02\n" +
+	"\x0fonly_if_emptied\x18\x02 \x01(\bR\ronlyIfEmptied\"@\n" +
+	"\x11ExpelNodeResponse\x12+\n" +
+	"\x11unreachable_sites\x18\x01 \x03(\tR\x10unreachableSites\"\x83\x02\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
@@ -13610,9 +13629,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"W\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x84\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"~\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"~\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +

@@ -22,8 +22,8 @@ func TestASiteThatWasCutOffLocksOutOneOfItsOwnNodes(t *testing.T) {
 	ana.client.Token = settings.Token
 
 	reconnect := w.isolate(north)
-	w.must("roster", "expel", string(outcast), "--yes")
-	w.must("operator", "revoke", "ana")
+	require.Contains(t, w.fails(unreachable, "roster", "expel", string(outcast), "--yes"), "signed, but there was no answer from north:")
+	require.Contains(t, w.fails(unreachable, "operator", "revoke", "ana"), "signed, but there was no answer from north:")
 	require.Regexp(t, "north/2 +member", ana.must("roster", "list"))
 	require.Contains(t, inside.fails(unreachable, "invite", "north/4", "--retry-for", "0"), "this needs the cluster's key")
 

@@ -141,6 +141,16 @@ func (f *fleet) through(node cluster.Node, client string) string {
 	return f.write(fmt.Sprint("client-", rand.Uint64()), fmt.Appendf(nil, "api = ['%s']\n%s", f.machine(node).host+fleetAPIPort, rest))
 }
 
+// expel repeats the command while daemons that have just been started have yet to hear of it.
+func (f *fleet) expel(node cluster.Node) {
+	f.t.Helper()
+	f.eventually(func(c *assert.CollectT) {
+		o := f.as(f.admin, "roster", "expel", string(node), "--yes")
+		assert.Contains(f.t, []int{0, unreachable}, o.code, o.stderr)
+		require.Zero(c, o.code, o.stderr)
+	})
+}
+
 // settled waits until a node finds the cluster with no alarm, and with so many nodes, all up.
 func (f *fleet) settled(at cluster.Node, count int) {
 	f.t.Helper()
@@ -200,7 +210,7 @@ func TestASiteFormsAfterMistakesWithItsFounders(t *testing.T) {
 	// A founder that never starts is replaced.
 	f.expect(0, f.joining("south/1", f.expect(0, "invite", "south/1"))...)
 	f.add("south/2", "south/3")
-	f.expect(0, "roster", "expel", "south/1", "--yes")
+	f.expel("south/1")
 	f.add("south/4")
 	f.expect(0, "site", "recover", "south", "--yes")
 	f.settled("south/4", 6)
@@ -254,8 +264,8 @@ func TestASiteThatWasAwayLocksOutARemovedNodeAndARevokedOperator(t *testing.T) {
 
 	f.stop(away...)
 	f.stop("north/2") // a voter
-	f.expect(0, "roster", "expel", "north/2", "--yes")
-	f.expect(0, "operator", "revoke", "ana")
+	require.Contains(t, f.expect(unreachable, "roster", "expel", "north/2", "--yes"), "signed, but there was no answer from south:")
+	require.Contains(t, f.expect(unreachable, "operator", "revoke", "ana"), "signed, but there was no answer from south:")
 	require.Regexp(t, `ana +viewer +revoked`, f.expect(0, "operator", "list"))
 	require.Contains(t, f.expect(refused, "invite", "north/2"), "never used again")
 	f.eventually(func(c *assert.CollectT) {
@@ -309,10 +319,10 @@ func TestTheKeyIsRestoredElsewhereAndRenewsACertificate(t *testing.T) {
 	f.expect(0, "key", "restore", backup, "--config", second.path("node.toml"), "--passphrase-file", passphrase)
 	f.admin = filepath.Join(f.dir, "ana.toml")
 	f.expect(0, "key", "admin", "ana", "--config", second.path("node.toml"), "--out", f.admin)
-	f.expect(0, "operator", "revoke", "admin")
+	require.Contains(t, f.expect(unreachable, "operator", "revoke", "admin"), "signed, but there was no answer from north:")
 
 	f.start("north/3")
-	f.expect(0, "roster", "expel", "north/1", "--yes")
+	f.expel("north/1")
 	f.settled("north/2", 2)
 	f.add("north/4")
 	f.eventually(func(c *assert.CollectT) {

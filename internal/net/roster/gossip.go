@@ -100,6 +100,7 @@ func (k *Keeper) Receive(from cluster.Node, payload []byte) {
 	v := k.View()
 	switch theirs, ok := message.(digest); {
 	case ok && theirs == v.digest:
+		k.matched.Store(from, theirs)
 	case ok && theirs.Count < v.digest.Count:
 		k.tell(v, from)
 	default:

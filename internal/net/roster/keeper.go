@@ -50,6 +50,7 @@ type Keeper struct {
 	rumours chan rumour
 	ask     func(ctx context.Context, to cluster.Node, question any) (answer any, err error)
 	signing sync.Mutex // see Signer.turn
+	matched sync.Map   // by node, its latest digest that was also this book's
 }
 
 // NewKeeper returns a Keeper that answers other nodes as soon as the transport runs.

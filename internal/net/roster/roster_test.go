@@ -182,8 +182,9 @@ func TestOnlyALiveAdminsTokenOpensAGateway(t *testing.T) {
 	v := s.book.View()
 	require.ErrorIs(t, v.CheckAdmin(r.admin.TokenID()), pki.ErrRevoked)
 	require.NoError(t, v.CheckAdmin(second.TokenID()))
-	for _, id := range []pki.TokenID{viewer.TokenID(), unlisted.TokenID(), {}} {
-		require.ErrorContains(t, v.CheckAdmin(id), "lists no admin's credential")
+	require.ErrorContains(t, v.CheckAdmin(viewer.TokenID()), "lists no admin's credential")
+	for _, id := range []pki.TokenID{unlisted.TokenID(), {}} {
+		require.ErrorIs(t, v.CheckAdmin(id), ErrUnknown)
 	}
 }
 

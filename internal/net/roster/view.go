@@ -120,11 +120,14 @@ func (v *View) Signers() []cluster.Node {
 
 // CheckAdmin says why an ID is not that of a live admin's token, if it is not. It is for a node that is
 // told the ID and not shown the token. The roster lists only the IDs' hashes, so no node can make one up.
+// ErrUnknown is no verdict, since news of the credential may be on its way.
 func (v *View) CheckAdmin(id pki.TokenID) error {
 	if v.Revoked[id.Credential()] {
 		return pki.ErrRevoked
 	}
-	if v.Credentials[id.Credential()].Role != pki.Admin {
+	if c, ok := v.Credentials[id.Credential()]; !ok {
+		return fmt.Errorf("credential %s %w", id.Credential(), ErrUnknown)
+	} else if c.Role != pki.Admin {
 		return fmt.Errorf("the roster lists no admin's credential %s", id.Credential())
 	}
 	return nil

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+func TestARevocationNamesTheSitesThatHaveNotHeard(t *testing.T) {
+	w := onLoopback(t)
+	settings, _, err := w.api.NewCredential(w.soon(), "ana", pki.Admin, time.Hour)
+	require.NoError(t, err)
+	ana := w.on(desk) // which is no signer, and hears that her credential has ended long before the answer comes
+	ana.client.Token = settings.Token
+	heal := w.hit(w.KillDaemon, "south/1", "south/2", "north/1")
+	require.Regexp(t, "signed, but there was no answer from south:", ana.fails(unreachable, "operator", "revoke", "ana"))
+
+	heal()
+	w.eventually(func(c *assert.CollectT) { require.Zero(c, w.on(desk).run("operator", "revoke", "ana").code) })
+	w.on("north/1").must("roster", "expel", "north/1", "--yes")
+	w.awaitRemoval("north/1")
+}
+
+func TestAGatewayRefusesNoAdminWhoseCredentialItHasYetToHearOf(t *testing.T) {
+	w := onLoopback(t)
+	d := w.idle("alice")
+	authority, err := pki.LoadAuthority(w.nodes["west/3"].Authority)
+	require.NoError(t, err)
+	settings := w.admin
+	settings.Token, err = authority.Token(pki.Operator{Name: "ana", Role: pki.Admin, Expires: time.Now().Add(time.Hour)}) // as a signer that is cut off gives it
+	require.NoError(t, err)
+	api := client.New(settings)
+	defer api.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = gateway.Open(ctx, gateway.Config{Desktop: d.name, API: api, Token: settings.Token, Site: north})
+	require.Error(t, err)
+	require.NotErrorIs(t, err, gateway.ErrRevoked)
+}
