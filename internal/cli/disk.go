@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 )
@@ -84,11 +84,9 @@ func serveDisk(cmd *cobra.Command, listener net.Listener, disk *nbd.Client) erro
 	})
 	group.Go(func() error {
 		for {
-			conn, err := listener.Accept()
-			if errors.Is(err, net.ErrClosed) {
-				return nil
-			} else if err != nil {
-				return err
+			conn, err := accept.Next(ctx, listener.Accept, func(err error) { show.Line(cmd.ErrOrStderr(), "driftdesk: new connections wait: %v", err) })
+			if err != nil {
+				return nil //nolint:nilerr // the other goroutine says why it has ended
 			}
 			group.Go(func() error {
 				err := nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return disk, nil })

@@ -12,8 +12,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept/accepttest"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd/nbdtest"
 )
@@ -75,4 +77,19 @@ func TestDiskServeEndsWhenTheClusterRefusesTheDisk(t *testing.T) {
 	stopHarbor()
 	require.Error(t, device.Zero(t.Context(), 0, 1))
 	require.Equal(t, outcome{exitRefused, "", "driftdesk: nbd: connect: there is no desktop alice\n"}, <-done)
+}
+
+func TestDiskServeOutlastsAShortageOfDescriptors(t *testing.T) {
+	fakeCluster(t, &fakeNode{disk: nbdtest.NewDisk(1)}, &fakeNode{})
+	ctx, interrupt := context.WithCancel(t.Context())
+	uri, done := serve(ctx, t, "")
+	disk := attach(t, uri)
+	accepttest.Outlasts(t, func(ctx context.Context, listener net.Listener) error {
+		cmd := new(cobra.Command)
+		cmd.SetContext(ctx)
+		cmd.SetErr(io.Discard)
+		return serveDisk(cmd, listener, disk)
+	})
+	interrupt()
+	require.Zero(t, <-done)
 }

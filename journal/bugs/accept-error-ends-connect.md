@@ -6,7 +6,7 @@
 
 **Cause.** Every error of `Accept` was taken for the listener's end.
 
-**Fix.** It says so once, and tries again every 100 ms.
+**Fix.** It says so once, and tries again every 20 ms. [Other listeners](accept-error-ends-daemon.md) had the same bug.
 
 **Cost.** None.
 

@@ -9,12 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/net/hangup"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
-
-const acceptAgainAfter = 100 * time.Millisecond
 
 var errAbandoned = errors.New("its client has gone, and the desktop has not answered for five minutes, so what it sent is dropped")
 
@@ -55,20 +54,8 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 	}
 }
 
-// accept outlasts every failure but the listener's end. A shortage of descriptors, say, passes as connections close.
 func (s *Session) accept(ctx context.Context, listener net.Listener) (net.Conn, error) {
-	for told := false; ; told = true {
-		local, err := listener.Accept()
-		if err == nil || errors.Is(err, net.ErrClosed) {
-			return local, err
-		}
-		if !told {
-			s.notify(Event{Kind: Crowded, Err: err})
-		}
-		if err := clock.Sleep(ctx, acceptAgainAfter); err != nil {
-			return nil, err
-		}
-	}
+	return accept.Next(ctx, listener.Accept, func(err error) { s.notify(Event{Kind: Crowded, Err: err}) })
 }
 
 // whileWanted returns a context that ends once a local client which waits for the desktop has reset its connection, or has gone and sent nothing.

@@ -11,20 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/accept/accepttest"
 )
-
-// A crowdedListener has no descriptor for its first few connections.
-type crowdedListener struct {
-	net.Listener
-	failures int
-}
-
-func (l *crowdedListener) Accept() (net.Conn, error) {
-	if l.failures--; l.failures >= 0 {
-		return nil, syscall.EMFILE
-	}
-	return l.Listener.Accept()
-}
 
 func listenAndDial(t *testing.T) (net.Listener, net.Conn) {
 	listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
@@ -40,7 +29,7 @@ func TestAShortageOfDescriptorsIsToldOnceAndOutlasted(t *testing.T) {
 	listener, _ := listenAndDial(t)
 	var told []Event
 	s := &Session{cfg: Config{Notify: func(e Event) { told = append(told, e) }}}
-	conn, err := s.accept(t.Context(), &crowdedListener{listener, 3})
+	conn, err := s.accept(t.Context(), &accepttest.Crowded{Listener: listener, Failures: 3})
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
 	require.Equal(t, []Event{{Kind: Crowded, Err: syscall.EMFILE}}, told)

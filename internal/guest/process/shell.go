@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
@@ -160,7 +161,7 @@ func (s *Shell) HandOver(listener *net.UnixListener) error {
 		watching.Go(func() { s.exitOnceAbandoned(ctx) })
 	}
 	for {
-		conn, err := listener.AcceptUnix()
+		conn, err := accept.Next(context.Background(), listener.AcceptUnix, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}

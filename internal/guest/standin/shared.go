@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
@@ -73,7 +74,7 @@ func (d *Driver) dialShared(ctx context.Context) (*net.UnixConn, error) {
 // serveTenants is the shared process.
 func serveTenants(listener net.Listener) error {
 	for {
-		conn, err := listener.Accept()
+		conn, err := accept.Next(context.Background(), listener.Accept, nil)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -49,7 +50,7 @@ func (d *Disks) Serve(ctx context.Context, listener net.Listener) error {
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
-		conn, err := listener.Accept()
+		conn, err := accept.Next(ctx, listener.Accept, nil)
 		if ctx.Err() != nil {
 			return nil // closing the listener is how it is stopped
 		} else if err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -101,14 +102,18 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for ctx.Err() == nil {
-		if stream, err := listener.Accept(); err == nil {
-			streams.Go(func() { s.serve(ctx, stream) })
-		} else if clock.Sleep(ctx, lookEvery) == nil && s.complaints.Allow() { // guests that use up the descriptors must not end the daemon
+	complain := func(err error) {
+		if s.complaints.Allow() {
 			cfg.Log.Warn("cannot take a guest's outward connection", "error", err)
 		}
 	}
-	return nil
+	for {
+		stream, err := accept.Next(ctx, listener.Accept, complain)
+		if err != nil {
+			return nil //nolint:nilerr // closing the listener is how it is stopped
+		}
+		streams.Go(func() { s.serve(ctx, stream) })
+	}
 }
 
 func (s server) serve(ctx context.Context, stream net.Conn) {

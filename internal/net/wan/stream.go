@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/places"
 )
@@ -21,7 +21,6 @@ import (
 const (
 	handshakeTimeout = 10 * time.Second
 	streamRedial     = 300 * time.Millisecond
-	acceptBackoff    = 50 * time.Millisecond
 
 	// unsentLimit keeps a stream's backlog in the program, where it can still be replaced or called off.
 	unsentLimit = 32 << 10
@@ -100,14 +99,11 @@ const maxStrangers = 1024
 // accept runs until the listener is closed. It outlasts other errors, such as running out of descriptors.
 func (t *Transport) accept() error {
 	for serial := uint64(1); ; serial++ {
-		tcp, err := t.tcp.AcceptTCP()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			return nil
-		case err != nil:
-			t.warn("cannot accept a connection", "error", err)
-			_ = clock.Sleep(t.ctx, acceptBackoff)
-		case !t.spawn(func() { t.serve(tcp, serial) }):
+		tcp, err := accept.Next(t.ctx, t.tcp.AcceptTCP, func(err error) { t.warn("cannot accept a connection", "error", err) })
+		if err != nil {
+			return nil //nolint:nilerr // the transport is closing
+		}
+		if !t.spawn(func() { t.serve(tcp, serial) }) {
 			tcp.Close()
 		}
 	}
