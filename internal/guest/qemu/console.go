@@ -3,6 +3,7 @@ package qemu
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,8 @@ const (
 type transcript struct {
 	said    uint64 // bytes of output, ever
 	waiting uint64 // bytes of untaken
-	_       [page.Size - 16]byte
+	tickets uint64 // the last given out
+	_       [page.Size - 24]byte
 
 	output  [mib]byte      // a ring
 	untaken [pipeSize]byte // input that QEMU had not read when it stopped
@@ -37,6 +39,10 @@ type console struct {
 	stdin, stdout *os.File // QEMU's ends of two pipes
 	typed, echoed int      // the other ends
 	unread        int      // a copy of QEMU's end of the first
+
+	// A connection holds a ticket while it has input, and the lowest goes first, so that one paste is not mixed with the next.
+	// These are the lowest that were left waiting in this round and the last. Zero holds all up until they have been seen.
+	lowest, lowestBefore uint64
 }
 
 func newConsole(t *transcript) (*console, error) {
@@ -58,8 +64,9 @@ func moved(n int, _ error) int { return max(n, 0) }
 // from returns the ring from a position in the output to its own end.
 func (t *transcript) from(position uint64) []byte { return t.output[position%uint64(len(t.output)):] }
 
-// listen takes all that the guest has said.
+// listen takes all that the guest has said, and begins a round in which every connection is served.
 func (c *console) listen() {
+	c.lowest, c.lowestBefore = math.MaxUint64, c.lowest
 	for {
 		n := moved(unix.Read(c.echoed, c.from(c.said)))
 		if n == 0 {
@@ -78,12 +85,31 @@ func (c *console) putBack() {
 	c.waiting = 0
 }
 
-// serve keeps one more than its position in the output as a connection's state.
-func (c *console) serve(conn *session.Conn) {
-	if input := conn.Input(); len(input) > 0 {
+// takeInput keeps a connection's ticket in the second word of its state.
+func (c *console) takeInput(conn *session.Conn) {
+	state, input := conn.State()[8:], conn.Input()
+	ticket := binary.LittleEndian.Uint64(state)
+	if len(input) > 0 && ticket == 0 {
+		c.tickets++
+		ticket = c.tickets
+	}
+	if len(input) > 0 && ticket <= min(c.lowest, c.lowestBefore) {
 		room := max(maxTyped-moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)), 0)
 		conn.Consume(moved(unix.Write(c.typed, input[:min(len(input), room)])))
 	}
+	if len(conn.Input()) > 0 {
+		c.lowest = min(c.lowest, ticket)
+	} else {
+		ticket = 0
+	}
+	if ticket != binary.LittleEndian.Uint64(state) { // or an idle connection would dirty its page
+		binary.LittleEndian.PutUint64(state, ticket)
+	}
+}
+
+// serve keeps one more than its position in the output as the first word of a connection's state.
+func (c *console) serve(conn *session.Conn) {
+	c.takeInput(conn)
 	state := binary.LittleEndian.Uint64(conn.State())
 	position := state - 1
 	if state == 0 {

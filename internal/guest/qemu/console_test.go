@@ -3,7 +3,10 @@ package qemu
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +21,11 @@ import (
 type onlyConsole struct{ *console }
 
 func (onlyConsole) Accept(string) (uint8, error) { return consoleService, nil }
-func (c onlyConsole) Serve(conn *session.Conn)   { c.serve(conn) }
+
+func (c onlyConsole) Serve(conn *session.Conn) {
+	conn.TakeSlowly()
+	c.serve(conn)
+}
 
 // readsOf fails where its pipe would have a reader wait.
 type readsOf struct{ *session.Pipe }
@@ -31,59 +38,99 @@ func (r readsOf) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// dial connects a client to the console. The two ends work only during run.
-func (c *console) dial(t *testing.T) (pipe *session.Pipe, run, dismiss func()) {
-	now := clock.Time(time.Hour)
-	client := session.NewClient(now, 1)
-	var replies [][]byte
-	server := session.NewServer(now, session.ServerConfig{
-		Plan: sessionPlan, Memory: make([]byte, sessionPlan.Size()), Boot: 1, Epoch: 1, Handler: onlyConsole{c},
-		Send: func(_, packet []byte) { replies = append(replies, bytes.Clone(packet)) },
+// A consoleRig is a console, a client of it, and a guest that reads only when it is told to. The two ends work only during run.
+type consoleRig struct {
+	*testing.T
+	*console
+	now     clock.Time
+	client  *session.Client
+	server  *session.Server
+	replies [][]byte
+}
+
+func newConsoleRig(t *testing.T) *consoleRig {
+	c, err := newConsole(new(transcript))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(c.stdin.Close(), c.stdout.Close(), unix.Close(c.typed), unix.Close(c.echoed)))
 	})
-	run = func() {
-		for range 100 {
-			now = now.Add(time.Millisecond)
-			client.Step(now, func(packet []byte) { server.Receive(now, []byte("route"), packet) })
-			for conn := range server.Conns(consoleService) {
-				c.serve(conn)
-			}
-			server.Step(now, time.Millisecond)
-			for _, packet := range replies {
-				client.Receive(now, packet)
-			}
-			replies = nil
+	r := &consoleRig{T: t, console: c, now: clock.Time(time.Hour)}
+	r.client = session.NewClient(r.now, 1)
+	r.server = session.NewServer(r.now, session.ServerConfig{
+		Plan: sessionPlan, Memory: make([]byte, sessionPlan.Size()), Boot: 1, Epoch: 1, Handler: onlyConsole{c},
+		Send: func(_, packet []byte) { r.replies = append(r.replies, bytes.Clone(packet)) },
+	})
+	return r
+}
+
+func (r *consoleRig) run() {
+	for range 100 {
+		r.now = r.now.Add(time.Millisecond)
+		r.client.Step(r.now, func(packet []byte) { r.server.Receive(r.now, []byte("route"), packet) })
+		r.listen()
+		for conn := range r.server.Conns(consoleService) {
+			onlyConsole{r.console}.Serve(conn)
 		}
+		r.server.Step(r.now, time.Millisecond)
+		for _, packet := range r.replies {
+			r.client.Receive(r.now, packet)
+		}
+		r.replies = nil
 	}
-	pipe = client.Dial("console", func() {})
-	run()
+}
+
+func (r *consoleRig) dial() *session.Pipe {
+	pipe := r.client.Dial("console", func() {})
+	r.run()
 	accepted, err := pipe.Accepted()
-	require.True(t, accepted, err)
-	return pipe, run, func() { server.Receive(now, nil, session.DismissalOf(client.ID())) }
+	require.True(r, accepted, err)
+	return pipe
+}
+
+func (r *consoleRig) paste(pipe *session.Pipe, text string) {
+	n, err := pipe.Write([]byte(text))
+	require.NoError(r, err)
+	require.Len(r, text, n)
+	r.run()
+}
+
+func (r *consoleRig) guestReads() string {
+	r.run()
+	got := make([]byte, pipeSize)
+	return string(got[:moved(unix.Read(r.unread, got))])
 }
 
 func TestTheEndOfATokenStopsAPasteIntoTheConsole(t *testing.T) {
-	c, err := newConsole(new(transcript))
-	require.NoError(t, err)
-	defer func() {
-		require.NoError(t, errors.Join(c.stdin.Close(), c.stdout.Close(), unix.Close(c.typed), unix.Close(c.echoed)))
-	}()
-	pipe, run, dismiss := c.dial(t)
-	n, err := pipe.Write(make([]byte, 10_000))
-	require.NoError(t, err)
-	require.Equal(t, 10_000, n)
-	guestReads := func() int {
-		run()
-		return moved(unix.Read(c.unread, make([]byte, pipeSize)))
+	r := newConsoleRig(t)
+	r.paste(r.dial(), strings.Repeat("a", 10_000))
+	require.Len(t, r.guestReads()+r.guestReads(), 2*maxTyped)
+	r.run()
+	r.server.Receive(r.now, nil, session.DismissalOf(r.client.ID()))
+	require.Len(t, r.guestReads(), maxTyped)
+	require.Empty(t, r.guestReads())
+}
+
+func TestPastesReachTheConsoleWholeAndInTurn(t *testing.T) {
+	r := newConsoleRig(t)
+	pipes := []*session.Pipe{r.dial(), r.dial(), r.dial()}
+	var sent, got string
+	for i, pipe := range slices.Backward(pipes) {
+		text := strings.Repeat(fmt.Sprint(i), 4000)
+		if r.paste(pipe, text); i != 1 {
+			pipe.Close()
+		}
+		sent, got = sent+text, got+r.guestReads()
 	}
-	require.Equal(t, []int{maxTyped, maxTyped}, []int{guestReads(), guestReads()})
-	run()
-	dismiss()
-	require.Equal(t, []int{maxTyped, 0}, []int{guestReads(), guestReads()})
+	r.lowest, r.lowestBefore = 0, 0 // as after a move
+	for more := r.guestReads(); more != ""; more = r.guestReads() {
+		got += more
+	}
+	require.Equal(t, sent, got)
 }
 
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {
-	c := &console{transcript: new(transcript)}
-	pipe, run, _ := c.dial(t)
+	r := newConsoleRig(t)
+	c, pipe, run := r.console, r.dial(), r.run
 	const unread = 16 * mib
 	for c.said < unread {
 		c.said += mib / 2
