@@ -102,7 +102,11 @@ func (c *Client) through(r route) *Client {
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.WithContext(request.Context())
 	request.Body = cmp.Or[io.ReadCloser](request.Body, http.NoBody)
-	return c.route.Do(request)
+	response, err := c.route.Do(request)
+	if err == nil && request.URL.Path == apiv1.DriftdeskServiceWatchSitesProcedure {
+		c.leaveIfUnready(response)
+	}
+	return response, err
 }
 
 // Close closes the Client's Transport.

@@ -3,9 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 )
 
@@ -69,9 +74,19 @@ func fullest[Request any, Response interface{ GetUnreachableSites() []string }](
 
 // secondOpinion asks another node, if the one that has just answered is not ready and some other is.
 func secondOpinion[Request, Response any](ctx context.Context, c *Client, ask call[Request, Response], q Request) (none Response, ok bool) {
-	addresses := c.route.transport.ranked(c.route.addresses)
-	if len(addresses) < 2 || !c.unready(ctx, addresses[0]) {
+	ready, ok := c.betterThan(ctx, c.route.transport.ranked(c.route.addresses)[0])
+	if !ok {
 		return none, false
+	}
+	answer, err := ask(newClient(route{c.route.transport, c.route.token, []string{ready}}, 0).DriftdeskServiceClient, ctx, q)
+	return answer, err == nil
+}
+
+// betterThan returns the address of a node that is ready, if the one at the given address is not.
+func (c *Client) betterThan(ctx context.Context, address string) (ready string, ok bool) {
+	others := c.otherThan(address)
+	if len(others) == 0 || !c.unready(ctx, address) {
+		return "", false
 	}
 	race := parallel.Race[string, string]{Stagger: nextAfter, Discard: func(string) {}, Try: func(ctx context.Context, address string, _ func()) (string, error) {
 		if c.unready(ctx, address) {
@@ -81,10 +96,41 @@ func secondOpinion[Request, Response any](ctx context.Context, c *Client, ask ca
 	}}
 	search, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	ready, err := race.Run(search, addresses[1:])
-	if err != nil {
-		return none, false
-	}
-	answer, err := ask(newClient(route{c.route.transport, c.route.token, []string{ready}}, 0).DriftdeskServiceClient, ctx, q)
-	return answer, err == nil
+	ready, err := race.Run(search, others)
+	return ready, err == nil
+}
+
+func (c *Client) otherThan(address string) []string {
+	return slices.DeleteFunc(c.route.transport.ranked(c.route.addresses), func(a string) bool { return a == address })
+}
+
+// compareEvery is how often the node that serves a watch of the sites is asked whether it is ready.
+const compareEvery = time.Second
+
+// leaveIfUnready breaks off a watch of the sites once its node is not ready and another is. Later calls go to that one.
+func (c *Client) leaveIfUnready(watch *http.Response) {
+	ctx, cancel := context.WithCancel(watch.Request.Context())
+	body := &comparedBody{ReadCloser: watch.Body, stop: cancel}
+	watch.Body = body
+	body.comparing.Go(func() {
+		for clock.Sleep(ctx, compareEvery) == nil {
+			if ready, ok := c.betterThan(ctx, watch.Request.URL.Host); ok {
+				c.route.transport.rankLast(c.otherThan(ready)...)
+				body.ReadCloser.Close()
+				return
+			}
+		}
+	})
+}
+
+type comparedBody struct {
+	io.ReadCloser
+	stop      context.CancelFunc
+	comparing sync.WaitGroup
+}
+
+func (b *comparedBody) Close() error {
+	b.stop()
+	b.comparing.Wait()
+	return b.ReadCloser.Close()
 }

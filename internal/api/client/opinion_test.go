@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apitest"
@@ -48,6 +51,36 @@ func (v viewpoint) ListMoves(context.Context, *apiv1.ListMovesRequest) (*apiv1.L
 		answer.UnreachableSites = append([]string{string(v.name.Site())}, v.silent...)
 	}
 	return answer, nil
+}
+
+func (v viewpoint) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, stream *connect.ServerStream[apiv1.WatchSitesResponse]) error {
+	err := stream.Send(&apiv1.WatchSitesResponse{Node: string(v.name)})
+	<-ctx.Done()
+	return err
+}
+
+func TestAConsoleGoesOnFromANodeWithoutAQuorum(t *testing.T) {
+	nodes := apitest.NewCluster(t)
+	for _, node := range []viewpoint{{name: "a/1"}, {name: "a/2"}, {name: "a/3", ready: true}} {
+		nodes.Add(node.name, node)
+	}
+	api := client.New(nodes.Settings)
+	defer api.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	page := apiv1.NewDriftdeskServiceClient(&http.Client{Transport: api}, "https://relay")
+	watch := func(node string) *connect.ServerStreamForClient[apiv1.WatchSitesResponse] {
+		stream, err := page.WatchSites(ctx, new(apiv1.WatchSitesRequest))
+		require.NoError(t, err)
+		require.True(t, stream.Receive(), stream.Err())
+		require.Equal(t, node, stream.Msg().GetNode())
+		return stream
+	}
+	first := watch("a/1")
+	defer first.Close()
+	require.False(t, first.Receive())
+	require.NoError(t, ctx.Err())
+	require.NoError(t, watch("a/3").Close())
 }
 
 func TestAnAnswerWithoutAQuorumStandsOnlyWhereNoNodeHasABetterOne(t *testing.T) {
