@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -124,7 +125,9 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if err != nil {
 			return false, err
 		}
-		if err := s.checkToken(ctx, name); err != nil {
+		err = s.checkToken(ctx, name)
+		undecided := errors.Is(err, ledger.ErrUndecided) // which only a prompt second look decides
+		if err != nil && !undecided {
 			return false, err
 		}
 		id, queued = m.ID, false
@@ -142,7 +145,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if m.Outcome == ledger.Pending { // or each look would be news
 			described.Took, described.TimeSpent = nil, nil
 		}
-		queued = described.GetState() == apiv1.MoveState_MOVE_STATE_WAITING
+		queued = described.GetState() == apiv1.MoveState_MOVE_STATE_WAITING && !undecided
 		return m.Outcome != ledger.Pending, tell(described)
 	})
 }

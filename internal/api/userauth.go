@@ -125,11 +125,8 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 	return errorf(connect.CodePermissionDenied, "this token opens no desktop named %s", name)
 }
 
-// checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone.
+// checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.
 func (s *server) checkToken(ctx context.Context, desktop string) (err error) {
 	s.Site.Do(func() { err = s.Site.Agent.CheckToken(desktop, callerOf(ctx).id) })
-	if errors.Is(err, ledger.ErrUndecided) {
-		return nil
-	}
 	return err
 }

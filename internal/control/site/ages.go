@@ -1,6 +1,7 @@
 package site
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,14 +31,11 @@ type (
 	}
 )
 
-// ageless returns the tokens that new sweeps among the news would end for want of an age.
-func (a *Agent) ageless(news []ledger.Revocation) (ids []pki.TokenID) {
-	for _, r := range news {
-		if !a.isNewSweep(r) {
-			continue
-		}
-		for _, id := range a.ledger.Sweepable(r.Sweep) {
-			if a.lacksAge(id) && !slices.Contains(ids, id) {
+// ageless returns the suspects that would be ended for want of an age, and have not been asked about.
+func (a *Agent) ageless(all, asked suspects) (ids []pki.TokenID) {
+	for _, sweep := range slices.Sorted(maps.Keys(all)) {
+		for _, id := range all[sweep] {
+			if a.lacksAge(id) && !slices.Contains(asked[sweep], id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const (
@@ -58,14 +57,15 @@ func (a *Agent) repeatRevocations(site cluster.Site, q ListNames) {
 func (a *Agent) revoked(from cluster.Node, msg Revoked) { a.hearRevocations(from, msg, a.now(), nil) }
 
 // hearRevocations acts on a message that came at the given time. Its sweeps wait until each token of unknown age has been asked about.
-func (a *Agent) hearRevocations(from cluster.Node, msg Revoked, came clock.Time, asked []pki.TokenID) {
+func (a *Agent) hearRevocations(from cluster.Node, msg Revoked, came clock.Time, asked suspects) {
 	if len(msg.Revocations) > maxRevocations || !a.Current() {
 		return
 	}
-	ended, swept := a.sweptTokens(msg.Revocations, came)
-	if ids := slices.DeleteFunc(a.ageless(msg.Revocations), func(id pki.TokenID) bool { return slices.Contains(asked, id) }); swept && len(ids) > 0 {
+	all := a.suspectsOf(msg.Revocations, asked)
+	ended, swept := a.sweptTokens(msg.Revocations, came, all)
+	if ids := a.ageless(all, asked); swept && len(ids) > 0 {
 		ended, swept = slices.DeleteFunc(ended, func(r ledger.Revocation) bool { return slices.Contains(ids, r.Token) }), false
-		a.learnAges(ids, a.cfg.Roster.Sites(), func() { a.hearRevocations(from, msg, came, slices.Concat(asked, ids)) })
+		a.learnAges(ids, a.cfg.Roster.Sites(), func() { a.hearRevocations(from, msg, came, all) })
 	}
 	if len(ended) > 0 {
 		a.Propose(ledger.Revoke{Revocations: ended, Tell: a.cfg.Roster.Sites()}, nil)

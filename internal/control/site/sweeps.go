@@ -19,13 +19,13 @@ type tokenAges struct {
 	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
 	pruneAt     int                        // the size of issuedAfter
 
-	strangerSince map[Locate]clock.Time // by a desktop's name and a token that it does not list
+	strangers map[Locate]finding // by a desktop's name and a token that it does not list
 }
 
 func newAges() tokenAges {
 	return tokenAges{
 		issuedAfter: map[pki.TokenID]clock.Time{}, askedAt: map[uint64]clock.Time{},
-		owedSince: map[uint64]clock.Time{}, strangerSince: map[Locate]clock.Time{},
+		owedSince: map[uint64]clock.Time{}, strangers: map[Locate]finding{},
 	}
 }
 
@@ -71,17 +71,39 @@ func (a *Agent) isNewSweep(r ledger.Revocation) bool {
 	return r.Sweep.ID != 0 && a.ledger.Guarded() && !a.ledger.HasSwept(r.Sweep)
 }
 
-// sweptTokens returns revocations of the tokens that the new sweeps among the news end. It fails while the ledger may lack one of those.
-func (a *Agent) sweptTokens(news []ledger.Revocation, came clock.Time) (ended []ledger.Revocation, ok bool) {
+// suspects are the tokens that sweeps may end, by the sweeps' IDs.
+type suspects map[uint64][]pki.TokenID
+
+// suspectsOf returns those of the new sweeps among the news. An earlier suspect that has left the ledger may be in another site's,
+// so it stays one, even if another node has finished the sweep.
+func (a *Agent) suspectsOf(news []ledger.Revocation, earlier suspects) suspects {
+	all := suspects{}
 	for _, r := range news {
-		if !a.isNewSweep(r) {
+		isNew, kept := a.isNewSweep(r), slices.Clone(earlier[r.Sweep.ID])
+		if !isNew && len(kept) == 0 {
+			continue
+		}
+		listed := a.ledger.Sweepable(r.Sweep)
+		if kept = slices.DeleteFunc(kept, func(id pki.TokenID) bool { return slices.Contains(listed, id) }); isNew {
+			kept = append(kept, listed...)
+		}
+		all[r.Sweep.ID] = kept
+	}
+	return all
+}
+
+// sweptTokens returns revocations of the suspects that the sweeps among the news end. It fails while the ledger may lack a token.
+func (a *Agent) sweptTokens(news []ledger.Revocation, came clock.Time, all suspects) (ended []ledger.Revocation, ok bool) {
+	for _, r := range news {
+		ids, open := all[r.Sweep.ID]
+		if !open {
 			continue
 		}
 		given := came.Add(-atLeast(r.Sweep.Age))
 		if a.freshness() < given {
 			return nil, false
 		}
-		for _, id := range a.ledger.Sweepable(r.Sweep) {
+		for _, id := range ids {
 			if after, known := a.tokenAges.issuedAfter[id]; !known || after < given {
 				ended = append(ended, ledger.Revocation{Token: id})
 			}
