@@ -110,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	for {
 		stream, err := accept.Next(ctx, listener.Accept, complain)
 		if err != nil {
-			return nil //nolint:nilerr // closing the listener is how it is stopped
+			return nil // closing the listener is how it is stopped
 		}
 		streams.Go(func() { s.serve(ctx, stream) })
 	}
