@@ -54,6 +54,7 @@ func TestACrowdOfCallsSharesOneHandshake(t *testing.T) {
 	const waitsToShare = 500 * time.Millisecond // after which a call rightly dials for itself
 	var dials, needless atomic.Int32
 	began := time.Now()
+	connectedIn := sync.OnceValue(func() time.Duration { return time.Since(began) }) // at the latest
 	api := client.New(c.Settings, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if dials.Add(1) > 1 && time.Since(began) < waitsToShare {
 			needless.Add(1)
@@ -64,10 +65,16 @@ func TestACrowdOfCallsSharesOneHandshake(t *testing.T) {
 	defer api.Close()
 	var calls sync.WaitGroup
 	for range 50 {
-		calls.Go(func() { answerer(t, api) })
+		calls.Go(func() {
+			answerer(t, api)
+			connectedIn()
+		})
 	}
 	calls.Wait()
 	require.Zero(t, needless.Load())
+	if connectedIn() < waitsToShare {
+		require.EqualValues(t, 1, dials.Load())
+	}
 }
 
 func TestACallMovesOnFromADeadNodeAndStaysAway(t *testing.T) {

@@ -52,6 +52,11 @@ func (w *world) strike(fault check.Fault, begin func() (testbed.Undo, error)) he
 		return func() {}
 	}
 	end := sync.OnceFunc(func() {
+		if w.t.Context().Err() != nil {
+			w.mu.Lock()
+			w.leftDown = append(w.leftDown, fault.Node)
+			w.mu.Unlock()
+		}
 		assert.NoError(w.t, undo())
 		w.mu.Lock()
 		defer w.mu.Unlock()

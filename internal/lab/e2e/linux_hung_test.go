@@ -17,7 +17,7 @@ func TestAMoveOfAGuestWhoseQEMUHangsIsRefusedAndALaterOneArrives(t *testing.T) {
 	g := emptyWorld(t).bootLinux(testbed.Options{Sites: threeSites(), Loopback: true})
 	check := g.selfcheck(g.login())
 	hung := g.qemusOn(g.host())[0]
-	require.NoError(t, syscall.Kill(hung.pid, syscall.SIGSTOP))
+	testbed.StopProcesses(hung.pid)
 	require.Contains(t, g.ends(request(g.desktop, south), apiv1.MoveState_MOVE_STATE_REFUSED).GetReason(), "emulator does not answer")
 	g.stall("emulator does not answer")
 

@@ -204,7 +204,7 @@ func TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner(t *testing.T) {
 	goesOn()
 	old = g.host()
 	stale := g.qemusOn(old)[0]
-	require.NoError(t, syscall.Kill(stale.supervisor, syscall.SIGSTOP))
+	testbed.StopProcesses(stale.supervisor)
 	heal = g.hit(g.PauseDaemon, old)
 	g.console.says("rebooted.*rebooted")
 	g.wakesSilent(old, func() {

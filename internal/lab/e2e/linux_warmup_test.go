@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 // Holding the new QEMU once the source has released the guest stands for cores that become crowded too late for its forecast to show it.
@@ -25,7 +26,7 @@ func TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort(t *testing.T) {
 	hold := sync.OnceFunc(func() {
 		for _, q := range g.qemus() {
 			if q.node.Site() == south {
-				_ = syscall.Kill(q.pid, syscall.SIGSTOP) // it may have ended with an earlier attempt
+				testbed.StopProcesses(q.pid)
 				holding.Go(func() {
 					time.Sleep(slow)
 					_ = syscall.Kill(q.pid, syscall.SIGCONT)

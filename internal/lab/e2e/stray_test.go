@@ -35,7 +35,7 @@ func TestAGuestThatIsSlowToAnswerANewDaemonIsWaitedFor(t *testing.T) {
 	host, epoch := cluster.Node(d.show().GetHost()), d.show().GetEpoch()
 	guests := w.guestsAt(host)
 	require.Len(t, guests, 1)
-	require.NoError(t, syscall.Kill(guests[0], syscall.SIGSTOP))
+	testbed.StopProcesses(guests[0])
 	w.hit(w.StopDaemon, host)()
 	require.NoError(t, w.WaitReady(w.soon()))
 	require.Contains(t, w.log(host), "cannot adopt a guest yet")

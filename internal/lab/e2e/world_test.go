@@ -70,6 +70,7 @@ type stage struct {
 	desktops map[string]*desktop
 	faults   []check.Fault
 	exits    map[cluster.Node]error // of daemons that ended by themselves
+	leftDown []cluster.Node         // whose faults only the end of a test has undone
 }
 
 func threeSites() []testbed.Site {
@@ -113,7 +114,8 @@ func (w *world) raise(options testbed.Options) {
 		defer w.mu.Unlock()
 		// A test's end undoes its faults, and so starts the nodes that it has declared lost, or whose site it has.
 		why := fmt.Sprint(err)
-		if lost := strings.Contains(why, "declared this node's site lost") || strings.Contains(why, "declared this node lost"); t.Context().Err() == nil || !lost {
+		lost := strings.Contains(why, "declared this node's site lost") || strings.Contains(why, "declared this node lost") && slices.Contains(w.leftDown, node)
+		if t.Context().Err() == nil || !lost {
 			w.exits[node] = err
 		}
 	}

@@ -224,7 +224,7 @@ func (d *daemon) changed(rec *ledger.Desktop) {
 func (d *daemon) failed(err error) {
 	if late := d.w.awaited; errors.Is(err, site.ErrOutlived) && late != nil && late.on && late != d.node {
 		d.w.after(time.Second, func() { d.crashOnto(memfs.New()).heal() }) // as the error says
-	} else if errors.Is(err, consensus.ErrAhead) && d.w.spoiled[d.site] != nil && d.w.stormy {
+	} else if errors.Is(err, consensus.ErrAhead) && d.trouble.ahead {
 		d.w.after(0, func() { d.crash().heal() }) // for a new incarnation
 	} else if !d.trouble.declaredLost {
 		d.w.failf("the daemon of %s gave up: %w", d.name, err)

@@ -119,7 +119,8 @@ func (d *disaster) end() {
 	}
 	d.passedOver = false
 	d.until("site c has set its checkpoint aside", soon, func() bool {
-		return !slices.ContainsFunc(d.site("c"), func(n *node) bool { return len(n.aside(d.d)) == 0 && !slices.Contains(d.dropped, n.name) })
+		lacking := slices.DeleteFunc(slices.Clone(d.site("c")), func(n *node) bool { return len(n.aside(d.d)) > 0 })
+		return len(lacking) == 0 || len(lacking) == 1 && slices.Contains(d.dropped, lacking[0].name)
 	})
 	d.run(time.Second) // a node that was filled again meanwhile sets a second copy aside
 	for _, n := range d.site("c") {

@@ -58,7 +58,7 @@ func stopDescendants() (stopped []int, err error) {
 			seen[p.pid] = true
 		}
 		if err != nil || len(seen) == before {
-			awaitStop(stopped...)
+			StopProcesses(stopped...)
 			return stopped, err
 		}
 	}
@@ -71,9 +71,9 @@ func signalEach(signal unix.Signal, pids ...int) {
 	}
 }
 
-// awaitStop returns once SIGSTOP has taken effect. The signal wakes one thread,
-// and the others run on until that one gets a core and stops them.
-func awaitStop(pids ...int) {
+// StopProcesses sends SIGSTOP, and returns once it has taken effect. It passes over those that have gone.
+// Each thread gets the signal. Otherwise one would, and the others would run on while that one waits for a core or a disk.
+func StopProcesses(pids ...int) {
 	runnable := func(thread procfs.Proc) bool {
 		stat, err := thread.Stat()
 		return err == nil && stat.State == "R"
@@ -81,10 +81,13 @@ func awaitStop(pids ...int) {
 	for _, pid := range pids {
 		for {
 			threads, _ := procfs.AllThreads(pid) // none, if it has gone
+			for _, thread := range threads {
+				_ = unix.Tgkill(pid, thread.PID, unix.SIGSTOP) // each time, in case another process has let it go on
+			}
+			threads, _ = procfs.AllThreads(pid)
 			if !slices.ContainsFunc(threads, runnable) {
 				break
 			}
-			signalEach(unix.SIGSTOP, pid) // in case another process has let it go on meanwhile
 			time.Sleep(100 * time.Microsecond)
 		}
 	}

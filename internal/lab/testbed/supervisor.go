@@ -112,8 +112,7 @@ func (s *supervisor) obey(o order) error {
 	case pauseDaemon:
 		if s.daemon != 0 {
 			s.stopped = append(s.stopped, s.daemon)
-			signalEach(unix.SIGSTOP, s.daemon)
-			awaitStop(s.daemon)
+			StopProcesses(s.daemon)
 		}
 	case pause:
 		stopped, err := stopDescendants()

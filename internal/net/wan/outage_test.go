@@ -44,7 +44,7 @@ func startTapped(bed *testbed) (*testNode, chan *Conn) {
 
 func TestStalledConnectionIsReplaced(t *testing.T) {
 	bed := newTestbed(t, "a")
-	a := bed.start("a/1", func(t *Transport) { t.silence, t.stall = time.Hour, stallAfter })
+	a := bed.start("a/1", func(t *Transport) { t.silence, t.stall = time.Hour, bed.nodes["a/1"].usualStall })
 	b, conns := startTapped(bed)
 	repeat(a, b, Control, "before")
 	stalled := await(t, conns)

@@ -39,6 +39,8 @@ type testNode struct {
 	socket   *net.UDPConn
 	inbox    chan delivery
 	stop     func()
+
+	usualStall time.Duration // which start has replaced
 }
 
 type delivery struct {
@@ -101,7 +103,7 @@ func (b *testbed) start(name cluster.Node, adjust ...func(*Transport)) *testNode
 		},
 	}, n.listener, n.socket)
 	require.NoError(b.tb, err)
-	t.stall = time.Hour // a reader that waits for a core inside the kernel looks like an outage, in which a lane may lose messages
+	n.usualStall, t.stall = t.stall, time.Hour // a reader that waits for a core inside the kernel looks like an outage, in which a lane may lose messages
 	for _, f := range adjust {
 		f(t)
 	}
@@ -142,8 +144,8 @@ func (n *testNode) inject(packet []byte) {
 	require.NoError(n.bed.tb, err)
 }
 
-// repeat sends a message every few milliseconds until it arrives, and discards any others.
-func repeat(from, to *testNode, lane Lane, payload string) {
+// repeat sends a message every few milliseconds until it arrives, and returns those that came before it.
+func repeat(from, to *testNode, lane Lane, payload string) (others []delivery) {
 	giveUp := time.After(patience)
 	for tick := time.Tick(5 * time.Millisecond); ; {
 		select {
@@ -151,17 +153,22 @@ func repeat(from, to *testNode, lane Lane, payload string) {
 			from.Send(to.self, lane, []byte(payload))
 		case d := <-to.inbox:
 			if string(d.payload) == payload {
-				return
+				return others
 			}
+			others = append(others, d)
 		case <-giveUp:
 			require.FailNow(from.bed.tb, "the message never arrived", payload)
 		}
 	}
 }
 
-// connect returns once a lane is open and empty. Until then it drops what it is given, if the dial is slow.
+// connect returns once a lane is open and empty. It may drop its first message only if the dial has timed out, and nothing else may arrive.
 func connect(from, to *testNode, lane Lane) {
-	repeat(from, to, lane, "open")
+	began, first := time.Now(), delivery{from.self, []byte("first")}
+	from.Send(to.self, lane, first.payload)
+	if before := repeat(from, to, lane, "open"); len(before) > 0 || time.Since(began) < laneDialTimeout {
+		require.Equal(from.bed.tb, []delivery{first}, before)
+	}
 	from.Send(to.self, lane, []byte("empty"))
 	for string(to.next().payload) != "empty" {
 		continue

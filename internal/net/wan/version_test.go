@@ -86,7 +86,6 @@ func TestARemovedNodeIsLockedOutAndTold(t *testing.T) {
 	})
 	outcast, other := bed.start("a/2", speaking(Version-1)), bed.start("a/3")
 	open, _ := dialVersion(t, outcast, a)
-	connect(other, a, Control)
 
 	own.Set(cluster.Membership{Contacts: []cluster.Contact{contacts[0], contacts[2]}, Removed: contacts[1:2]})
 	for _, lane := range allLanes {
@@ -101,6 +100,5 @@ func TestARemovedNodeIsLockedOutAndTold(t *testing.T) {
 	}
 	_, err = a.Dial(t.Context(), outcast.self, "version")
 	require.ErrorContains(t, err, "a/2 has been removed")
-	other.Send(a.self, Control, []byte("first"))
-	require.Equal(t, other.self, a.next().from)
+	connect(other, a, Control)
 }
