@@ -28,3 +28,15 @@ func TestADesktopIsDisownedOnlyWithNoReplicaLeftAndNoReview(t *testing.T) {
 	require.Empty(t, f.Erasures)
 	require.GreaterOrEqual(t, d.Salvaged, was.Epoch, "a damaged copy stays aside")
 }
+
+func TestARecoveryThatLeavesNoReplicaSetsNoCheckpointAside(t *testing.T) {
+	for _, lost := range []int{2, 3} {
+		f, name := newReviewFixture(t)
+		restart := Restart{Silent: f.Desktop(name).Copies()[:lost], LockOut: true}
+		for _, node := range restart.Silent {
+			(&txn{State: f.State}).setHealth(node, Lost, f.Nodes[node].Heard)
+		}
+		f.Rewind(restart, noon)
+		require.Equal(t, lost == 2, f.Desktop(name).Rewound != 0)
+	}
+}

@@ -142,3 +142,26 @@ func TestASiteThatIsNewToTheLedgerIsAskedAboutTwins(t *testing.T) {
 	f.says(SettleTwin{By: "e", Sighting: other, Exit: Exit{"m", noon}})
 	require.Equal(t, Stale, f.Doubts("a/1", name, other.ID))
 }
+
+func TestAStandbyThatMayBeATwinsIsNotListed(t *testing.T) {
+	f, name := newReviewFixture(t)
+	standby := Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 1, Standby: true}
+	f.do(AddSites{[]cluster.Site{"e"}})
+	f.hear("e", standby)
+	require.Empty(t, f.Desktop(name).Standbys, "the review did not question the desktop")
+
+	f.do(NoteTwin{Sighting{Name: name, Site: "b", Epoch: 1}})
+	f.coldStart()
+	f.hear("d", standby)
+	require.Empty(t, f.Desktop(name).Standbys)
+}
+
+func TestADesktopThatArrivesHasNoTwinAtThatSite(t *testing.T) {
+	f := busyFixture(t)
+	f.Version = GuardedSince
+	f.do(Accept{Name: "bob", ID: "bob0", Attempt: Attempt{
+		Epoch: 2, From: cluster.Member{Node: "b/1"}, To: "a/1", Replicas: f.Desktop("bob").Replicas, History: History{Twins: []Twin{{Site: "a"}, {Site: "c"}}},
+	}})
+	f.do(Close{Name: "bob", Epoch: 2, Moved: true})
+	require.Equal(t, []Twin{{Site: "c"}}, f.Desktop("bob").Twins)
+}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 func TestARestoredNodeErasesAPrivateLayerAgain(t *testing.T) {
@@ -41,4 +43,20 @@ func TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored(t *testing.T) {
 	w.alarm(north, "may lack acknowledged writes.*alice")
 	w.must("move", "alice", "south")
 	w.alarm(north, "may lack acknowledged writes.*alice")
+}
+
+func TestANonVoterThatStaysOnWhileTheVotersAreRestoredBeginsAgain(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: []testbed.Site{{Name: north, Nodes: 4}, {Name: west, Nodes: 3}}, Loopback: true})
+	w.whole()
+	voters, other := w.Nodes(north)[:3], w.Nodes(north)[3]
+	for _, node := range voters {
+		require.NoError(t, w.Snapshot(node))
+	}
+	for range 10 {
+		w.on(other).must("moves", "pause", "--site", "north")
+		w.on(other).must("moves", "resume", "--site", "north")
+	}
+	w.hit(w.Rollback, voters...)()
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(other), "the daemon starts again") })
+	w.whole()
 }

@@ -72,6 +72,9 @@ func TestAnOperatorLetsDesktopsLeaveARestartedSiteWhileAnotherIsOff(t *testing.T
 	w.hit(w.Kill, w.Nodes(north)...)()
 	w.alarm(north, "site recover north --not-restored")
 	require.Contains(t, w.must("site", "recover", "north", "--not-restored"), "though south has not answered")
+	w.hit(w.Kill, w.Nodes(north)...)()
+	w.alarm(north, "site recover north --not-restored")
+	require.Contains(t, w.fails(refused, "site", "recover", "north", "--not-restored", "--yes"), "gives up more", "the plan was of another restart")
 	w.must("site", "recover", "north", "--not-restored", "--yes")
 	w.must("move", d.name, string(west))
 }

@@ -163,9 +163,11 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 func TestASweepSparesAReplacementThatCameFromAnotherSite(t *testing.T) {
 	play(t, func(s stage) {
 		old, replacement, heal := s.replaceAtA()
+		early := lose[site.AskAges](s) // so that b has to ask as it sweeps
 		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
 		s.runsOn("b", 2*soon)
 		s.run(soon)
+		early.stop()
 		heal()
 		s.until("both have heard", 3*soon, func() bool {
 			return s.record("b/1").Standing(old) == ledger.Banned && len(s.node("c/1").daemon.agent.State().Revoked.Owed) == 0
