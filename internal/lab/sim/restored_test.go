@@ -97,7 +97,6 @@ func TestANonVoterWhoseLedgerIsAheadOfARestoredSitesFollowsIt(t *testing.T) {
 			s.command("a", ledger.SetUplink{})
 		}
 		require.False(s, learner.daemon.agent.Votes(learner.name))
-		learner.trouble.ahead = true
 		late := learner.crash()
 		for _, n := range s.site("a")[:3] {
 			s.after(s.between(0, 200*time.Millisecond), n.crashOnto(backups[n]).heal)
@@ -257,6 +256,7 @@ func TestANonVoterThatStaysOnWhileTheVotersAreRestoredFollowsThem(t *testing.T) 
 		}
 		s.run(time.Second)
 		require.False(s, learner.daemon.agent.Votes(learner.name))
+		learner.trouble.ahead = true
 		for _, n := range s.site("a")[:3] {
 			s.after(s.between(0, soon), n.crashOnto(backups[n]).heal)
 		}
