@@ -8,6 +8,6 @@
 
 **Fix.** A connection holds a ticket while it has input, and the lowest goes first. Tickets are in the desktop's memory, so the order outlasts a move.
 
-**Cost.** A connection that always has input waiting holds up the others' input. The transcript and each connection use eight bytes that were padding.
+**Cost.** A connection that always has input waiting holds up the others' input. Each connection uses eight more bytes of its state.
 
 **Test.** `TestPastesReachTheConsoleWholeAndInTurn`.

@@ -3,7 +3,6 @@ package qemu
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -26,8 +25,7 @@ const (
 type transcript struct {
 	said    uint64 // bytes of output, ever
 	waiting uint64 // bytes of untaken
-	tickets uint64 // the last given out
-	_       [page.Size - 24]byte
+	_       [page.Size - 16]byte
 
 	output  [mib]byte      // a ring
 	untaken [pipeSize]byte // input that QEMU had not read when it stopped
@@ -40,9 +38,7 @@ type console struct {
 	typed, echoed int      // the other ends
 	unread        int      // a copy of QEMU's end of the first
 
-	// A connection holds a ticket while it has input, and the lowest goes first, so that one paste is not mixed with the next.
-	// These are the lowest that were left waiting in this round and the last. Zero holds all up until they have been seen.
-	lowest, lowestBefore uint64
+	line session.Line // so that one paste is not mixed with the next
 }
 
 func newConsole(t *transcript) (*console, error) {
@@ -66,7 +62,7 @@ func (t *transcript) from(position uint64) []byte { return t.output[position%uin
 
 // listen takes all that the guest has said, and begins a round in which every connection is served.
 func (c *console) listen() {
-	c.lowest, c.lowestBefore = math.MaxUint64, c.lowest
+	c.line.Round()
 	for {
 		n := moved(unix.Read(c.echoed, c.from(c.said)))
 		if n == 0 {
@@ -89,16 +85,12 @@ func (c *console) putBack() {
 func (c *console) takeInput(conn *session.Conn) {
 	state, input := conn.State()[8:], conn.Input()
 	ticket := binary.LittleEndian.Uint64(state)
-	if len(input) > 0 && ticket == 0 {
-		c.tickets++
-		ticket = c.tickets
-	}
-	if len(input) > 0 && ticket <= min(c.lowest, c.lowestBefore) {
+	if len(input) > 0 && c.line.Admits(&ticket) {
 		room := max(maxTyped-moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)), 0)
 		conn.Consume(moved(unix.Write(c.typed, input[:min(len(input), room)])))
 	}
 	if len(conn.Input()) > 0 {
-		c.lowest = min(c.lowest, ticket)
+		c.line.Hold(ticket)
 	} else {
 		ticket = 0
 	}

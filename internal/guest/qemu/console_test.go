@@ -121,7 +121,7 @@ func TestPastesReachTheConsoleWholeAndInTurn(t *testing.T) {
 		}
 		sent, got = sent+text, got+r.guestReads()
 	}
-	r.lowest, r.lowestBefore = 0, 0 // as after a move
+	r.line = session.Line{} // as after a move
 	for more := r.guestReads(); more != ""; more = r.guestReads() {
 		got += more
 	}

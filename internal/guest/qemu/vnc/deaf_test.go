@@ -36,7 +36,7 @@ func TestAServerThatIsLateIsNotHungUpOnBeforeItHasReadTheLastKeys(t *testing.T) 
 	r.relay = NewRelay(func() (*net.UnixConn, error) { return net.DialUnix("unix", nil, late.Addr().(*net.UnixAddr)) })
 	defer r.relay.hangUp()
 	r.send(key('a', true))
-	r.turn()
+	r.until(func() bool { return len(r.input) == 0 })
 	r.ended = true
 	r.turn()
 	require.True(t, r.closed)

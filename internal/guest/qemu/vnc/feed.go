@@ -37,6 +37,8 @@ type feed struct {
 	nextKey time.Time // not before
 	served  bool      // since the last sweep
 
+	pressedAt int // Relay.left when its modifiers were last pressed
+
 	opened, nextPointer time.Time
 }
 
@@ -73,6 +75,23 @@ func (f *feed) peek() (_ *event, open bool) {
 		}
 	}
 	return f.next, true
+}
+
+// leave hangs up once the server has read everything, and reports whether the server has then done so too.
+func (f *feed) leave() (gone bool) {
+	if f.unread() > 0 {
+		return false
+	}
+	_ = f.conn.CloseWrite() // fails only if the connection has ended
+	for {
+		e, open := f.peek()
+		if !open {
+			f.close()
+		}
+		if f.next = nil; e == nil {
+			return !open
+		}
+	}
 }
 
 // unread returns how much of the socket's buffer is taken by what the server has yet to read.

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // settleWithin bounds the wait for the server to read its input.
@@ -36,7 +38,11 @@ type Relay struct {
 	feeds map[uint64]*feed
 
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
+	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
 	leaving []*feed
+	left    int // how many have done so
+
+	line session.Line // in which only viewers that have ended hold others up
 }
 
 // NewRelay returns a relay that has no viewers.
@@ -51,6 +57,7 @@ func (r *Relay) Serve(c Conn) {
 	before := v.state
 	if err := v.serve(); err != nil && !errors.Is(err, syscall.EAGAIN) { // which is the server's backlog
 		c.Close()
+		r.drop(v.Feed)
 	}
 	if v.state != before {
 		_, _ = binary.Encode(c.State(), be, v.state)
@@ -65,12 +72,10 @@ func (r *Relay) Sweep() {
 		}
 		f.served = false
 	}
-	r.leaving = slices.DeleteFunc(r.leaving, func(f *feed) (read bool) {
-		if read = f.unread() == 0; read {
-			f.close()
-		}
-		return read
-	})
+	before := len(r.leaving)
+	r.leaving = slices.DeleteFunc(r.leaving, (*feed).leave)
+	r.left += before - len(r.leaving)
+	r.line.Round()
 }
 
 func (r *Relay) drop(id uint64) {
@@ -94,7 +99,7 @@ func (r *Relay) Settle() {
 	}
 }
 
-// connect returns the viewer's feed. A new one is told which modifiers and buttons are down.
+// connect returns the viewer's feed. The server is told which modifiers and buttons are down if it is new, or has lifted them.
 func (r *Relay) connect(s *state) (*feed, error) {
 	f := r.feeds[s.Feed]
 	if f == nil {
@@ -103,7 +108,10 @@ func (r *Relay) connect(s *state) (*feed, error) {
 			return nil, err
 		}
 		f, s.Feed = newFeed(conn, s.Format, s.ZRLE), rand.Uint64()|1
-		r.feeds[s.Feed] = f
+		r.feeds[s.Feed], f.pressedAt = f, -1
+	}
+	if f.pressedAt != r.left && len(r.leaving) == 0 {
+		f.pressedAt = r.left
 		for sym := uint32(firstModifier); sym < firstModifier+16; sym++ {
 			if s.Modifiers&modifier(sym) != 0 {
 				f.send(key(sym, true))

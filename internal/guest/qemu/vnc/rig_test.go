@@ -58,6 +58,7 @@ func (s *server) serve(conn *os.File) {
 	err := binary.Read(conn, be, &hello)
 	for kind := make([]byte, 1); err == nil; {
 		if _, err = conn.Read(kind); err != nil {
+			s.hear(hungUp)
 			return
 		}
 		rest := make([]byte, lengths[kind[0]]-1)
@@ -65,10 +66,17 @@ func (s *server) serve(conn *os.File) {
 			_, err = conn.Write(encode([2]byte{framebufferUpdate}, uint16(1), rectangle{Size: s.size}, s.picture(hello.Format)))
 			continue
 		}
-		s.mu.Lock()
-		s.input = append(s.input, encode(kind, rest))
-		s.mu.Unlock()
+		s.hear(encode(kind, rest))
 	}
+}
+
+// hungUp stands in a server's input for a hang-up, at which QEMU lifts all keys.
+var hungUp = []byte("hung up")
+
+func (s *server) hear(message []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.input = append(s.input, message)
 }
 
 func (s *server) heard() [][]byte {
@@ -82,6 +90,7 @@ type rig struct {
 	testing.TB
 	server *server
 	relay  *Relay
+	beside *rig // another viewer of that relay, which is served first
 
 	input  []byte
 	output bytes.Buffer
@@ -145,8 +154,12 @@ func (r *rig) Write(p []byte) {
 }
 
 func (r *rig) turn() {
-	r.room = MinRoom
-	r.relay.Serve(r)
+	for _, viewer := range []*rig{r.beside, r} {
+		if viewer != nil && !viewer.closed {
+			viewer.room = MinRoom
+			r.relay.Serve(viewer)
+		}
+	}
 	r.relay.Sweep()
 }
 

@@ -57,6 +57,7 @@ type state struct {
 
 	Modifiers uint16
 	Pointer   [6]byte // its last event
+	Ticket    uint64  // in Relay.line, while its input waits
 }
 
 // A viewer is a session during one turn.
@@ -64,12 +65,10 @@ type viewer struct {
 	state
 	conn  Conn
 	relay *Relay
+	waits bool // with a whole message
 }
 
 func (v *viewer) serve() error {
-	if v.conn.Ended() && len(v.conn.Input()) == 0 {
-		return io.EOF
-	}
 	for v.Stage < ourInit {
 		if done, err := v.greet(); !done {
 			return err
@@ -83,6 +82,14 @@ func (v *viewer) serve() error {
 		if v.conn.Consume(n); n == 0 {
 			break
 		}
+	}
+	if v.conn.Ended() && len(v.conn.Input()) == 0 {
+		return io.EOF
+	}
+	if !v.waits {
+		v.Ticket = 0
+	} else if v.conn.Ended() {
+		v.relay.line.Hold(v.Ticket)
 	}
 	f, err := v.relay.connect(&v.state)
 	if err != nil {
@@ -161,8 +168,12 @@ func (v *viewer) obey(input []byte) (length int, err error) {
 		v.Skip = be.Uint32(message[4:])
 	default:
 		f, err := v.relay.connect(&v.state)
-		if err != nil || !v.forward(f, message) {
+		if err != nil {
 			return 0, err
+		}
+		inTurn := message[0] == updateRequest || v.relay.line.Admits(&v.Ticket) && len(v.relay.leaving) == 0
+		if v.waits = !inTurn || !v.forward(f, message); v.waits {
+			return 0, nil
 		}
 	}
 	return length, nil

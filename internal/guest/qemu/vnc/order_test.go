@@ -1,0 +1,34 @@
+package vnc
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAModifierOutlastsAChangeOfFeed(t *testing.T) {
+	const shift = 0xffe1
+	r := newRig(t)
+	r.open()
+	r.send(key(shift, true), [2]byte{setEncodings}, uint16(1), zrleEncoding, key('2', true))
+	r.until(func() bool { return len(r.server.heard()) == 4 })
+	require.Equal(t, [][]byte{key(shift, true), hungUp, key(shift, true), key('2', true)}, r.server.heard())
+}
+
+func TestAViewerThatHasEndedGoesFirstAndLiftsNoOthersModifier(t *testing.T) {
+	const shift = 0xffe1
+	first, second := newRig(t), newRig(t)
+	first.open()
+	second.open()
+	second.relay, second.beside = first.relay, first
+	second.send(key(shift, true))
+	second.until(func() bool { return len(first.server.heard()) == 1 })
+
+	typed := [][]byte{key('a', true), key('a', false), key('b', true), key('b', false)}
+	first.send(slices.Concat(typed...))
+	first.ended = true
+	second.send(key('1', true))
+	second.until(func() bool { return first.closed && len(second.input) == 0 && len(first.server.heard()) >= 8 })
+	require.Equal(t, slices.Concat([][]byte{key(shift, true)}, typed, [][]byte{hungUp, key(shift, true), key('1', true)}), first.server.heard())
+}
