@@ -121,3 +121,25 @@ The same eight seeds were then run again, and four failed, though the nodes' cod
 | 23, 26 | Three users waited 2.7 to 3 s when a node of their gateway's site failed | Probably a gateway that answered the handshake and could not check a token, which held the next one back for 2 s | The next is tried 150 ms later in any case. No test forces it |
 
 After those fixes, 19 runs of 19 passed on real disks: seeds 21 to 28, 1 to 4, and seven new ones.
+
+## Tests that were changed between 245c431 and 8580f9e
+
+Someone who wrote none of the changes read each one.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A whole upload is reset only once the router has accepted it | Yes. TCP may drop a connection that is reset before then, and the server gets a reset | As strict |
+| A guest's share of the uplink leaves out spells in which the test had no core | Yes. It judged the machine's load | The bounds are the same, and both rates must now be inside them in one spell. The move's rate may take as many spells as the guest's |
+| A crowd's dials count only in the first 500 ms | Yes. A call rightly dials for itself after that | Weaker, since any later dial passed. One dial is required again whenever the first call is answered in time |
+| A tenant has run before it is paused | Yes. It could be paused before it began | As strict |
+| The lanes' tests open a lane first | Yes. A dial of over 1 s rightly drops what waits | Weaker, since a lane could drop its first message, and the removal's test no longer dialled afterwards. Both are restored |
+| The lanes' tests replace no stalled connection | Yes. A starved reader looks like an outage | Weaker, since no test used the real limit. `TestStalledConnectionIsReplaced` does again |
+| The simulation is not at rest on files that were put back | Yes | As strict. A new test bounds the time to notice |
+| The simulation restarts a daemon that is ahead of its voters | The case is new | Too wide, since one spoiled disk excused it in any world. Only the script that restores all voters does now |
+| No copy is expected aside on a node that its site's recovery dropped | Yes | Weaker, since several tries could excuse all three nodes. Two must have a copy |
+| The end of a test ignores the exit of a node that was declared lost | Yes. That end starts the node | Too wide. It now holds only for a node that the test had left down |
+| A sweep's test shares its beginning with new ones | No change was meant | Weaker, since ages now also travel ahead, and it passed without [its fix](bugs/sweep-ends-replacement-token.md). Those are now lost in it |
+| A review's tests give an erasure `Sole`, and a twin its exit | They required rules that [stopped real desktops](bugs/twin-outlives-upgrade.md) | As strict under N6. The two expected failures now pass as plain tests |
+| Ended sessions share a place | It required [dropping input](bugs/newcomer-drops-left-input.md) | Stricter |
+| The gateway's and the session's rigs pass over labels, and the screen's rig closes unread sockets | These are new | As strict. Each has a test of its own |
+| CI's run on a real disk no longer names `FailedSync` | That test needs a build tag, so the name matched nothing | It still runs with the tagged tests |

@@ -55,6 +55,21 @@ The same was done at 328791d, with 53 changes for 45 bugs that had been fixed or
 | A test hung | restored-non-voter-never-joins, abandoned-connections-pile-up |
 | **Every test passed** | vm-freeze-too-short, with the receiver's wait for the warm-up taken out. `TestAnImageHasItsEmulatorsWarmUp` now fails without it |
 
+## The last fixes
+
+The same was done at 8580f9e, with 68 changes to the fixes since 245c431. A test failed for 61, and hung for the non-voter's question to the voters. The other six passed, and now fail.
+
+| Bug | What was undone | Now |
+|---|---|---|
+| no-replica-no-way-out | A recovery marks no desktop that it leaves without a disk | `TestARecoveryThatLeavesNoReplicaSetsNoCheckpointAside` |
+| twin-outlives-upgrade | An arrival ends the record of a twin at that site | `TestADesktopThatArrivesHasNoTwinAtThatSite` |
+| restored-site-forgets-standbys | A copy that may be a twin's is not listed | `TestAStandbyThatMayBeATwinsIsNotListed` |
+| non-voter-stays-on-in-restore | The real daemon's new incarnation | `TestANonVoterThatStaysOnWhileTheVotersAreRestoredBeginsAgain`, on real nodes |
+| harmless-plan-binds-nothing | `--not-restored` names its review | `TestAnOperatorLetsDesktopsLeaveARestartedSiteWhileAnotherIsOff` has a second restart |
+| sweep-ends-replacement-token | Asking for ages at a sweep | [Its test](independent-check.md#tests-that-were-changed-between-245c431-and-8580f9e) loses the earlier questions |
+
+The alarms about twins and a removed voter, and the disks that `declare-lost` counts among its risks, were not undone.
+
 ## What this does not show
 
 - Where a fix has a unit test, the change was made in that unit. A caller that stopped using it would often pass, as several rows above show.

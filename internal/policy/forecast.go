@@ -51,6 +51,8 @@ type forecast struct {
 	stalled time.Duration
 	rounds  int
 
+	declined bool // the last attempt closed before both sites had opened it, and no later one has got so far
+
 	scanned time.Time // since when every scan has been too slow for a pause, if the last was
 }
 
@@ -61,7 +63,7 @@ func (f *forecast) observe(o Outlook) {
 		f.dirtyRate = int64(float64(o.Bytes) / took.Seconds())
 		if f.rounds++; o.Queued-f.Queued > took/4 { // what has changed meanwhile says nothing of what the link can do
 			f.least = max(f.least, o.Bytes)
-		} else if (o.Loaded || o.Early) && o.served() && f.served() {
+		} else if (o.Loaded || o.Early) && o.served() && f.served() && (!f.declined || !f.nearlyFits()) {
 			f.stalled += min(took, 2*(OnLink(f.Bytes, o.Link.Capacity)+o.Path.RTT)) // any more was the receiver's, or a fault's
 		}
 	}

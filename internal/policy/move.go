@@ -52,6 +52,7 @@ type Move struct {
 	retry  time.Time
 
 	opened   time.Time     // the attempt
+	accepted bool          // both sites have opened it
 	sought   time.Duration // a lull, in earlier attempts
 	had      int64         // the rate that was granted as the attempt opened
 	outpaced bool          // sprints have failed to keep up with the desktop
@@ -93,6 +94,9 @@ func (m *Move) Observe(o Outlook) {
 // Next returns what to do now, or the reason for which the move is refused. Prepared says that both sites
 // have opened the attempt, and settled that the receiver has applied all that was sent.
 func (m *Move) Next(now time.Time, prepared, settled bool) (Action, error) {
+	if prepared {
+		m.accepted, m.declined = true, false
+	}
 	if err := cmp.Or(m.unpausable(), m.saves.hopeless()); err != nil {
 		return SendRound, err
 	}
@@ -164,6 +168,7 @@ func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
 	if m.failed >= int(giveUpAfter/retryAtMost) {
 		return fmt.Errorf("%d attempts have found no moment for a pause; the last: %w", m.failed, cause)
 	}
+	m.declined, m.accepted = !m.accepted, false
 	wait := min(betweenAttempts+time.Duration(m.failed)*attemptBackoff, retryAtMost)
 	if m.phase == Paused {
 		wait = max(wait, betweenPauses)

@@ -133,3 +133,28 @@ func TestAMovePausesOnlyInAnOpenAttemptAndWithSlack(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveWhoseAttemptsAreDeclinedIsNotSaidNotToConverge(t *testing.T) {
+	s, cause := &script{t: t, now: morning}, errors.New("a/4 does not hold the disk yet")
+	var refusal error
+	for refusal == nil {
+		if s.step(4096, false, false) == SendSprint {
+			refusal = s.Stayed(s.now, 0, cause)
+		}
+	}
+	require.ErrorIs(t, refusal, cause)
+	require.Greater(t, s.now.Sub(morning), giveUpAfter*9/10)
+}
+
+func TestAMoveThatStopsConvergingAfterADeclinedAttemptIsRefused(t *testing.T) {
+	s := &script{t: t, now: morning}
+	require.Equal(t, OpenAttempt, s.step(4096, false, false))
+	require.NoError(t, s.Stayed(s.now, 0, errors.New("declined")))
+	var refusal error
+	for o := outlookOf(50*mib, 40*time.Millisecond); refusal == nil && o.At.Sub(morning) < 2*patience; {
+		o.At = o.At.Add(time.Second)
+		s.Observe(o)
+		_, refusal = s.Next(o.At, false, true)
+	}
+	require.ErrorContains(t, refusal, "does not converge")
+}

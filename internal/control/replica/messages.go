@@ -103,7 +103,7 @@ func (r *Replica) Receive(from cluster.Member, msg Message) {
 		}
 	case Busy:
 		if l := r.conn(from, msg.Session); l != nil {
-			l.heard = l.now()
+			l.heard, l.deferred = l.now(), true
 		}
 	case Appended:
 		if l := r.conn(from, msg.Session); l != nil {

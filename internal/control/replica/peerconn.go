@@ -57,6 +57,8 @@ type stream struct {
 	heard   clock.Time // from the peer, or when it was first owed an answer
 	nudged  clock.Time
 
+	deferred bool // the peer has said Busy
+
 	found   store.Position // the peer's, as the session began
 	probe   *Probe         // unanswered
 	descent *hashtree.Descent

@@ -136,10 +136,13 @@ func (w *Writer) Unanswered() iter.Seq2[cluster.Member, clock.Time] {
 	}
 }
 
-// Copying reports whether a peer is answering, but is not yet in step. A slow one counts only if no other is in step.
+// Copying reports whether a peer is answering, but is not yet in step. A slow one counts only if no other is in step,
+// or if it is behind because it was Busy.
 func (w *Writer) Copying() bool {
 	alone := !slices.ContainsFunc(w.conns, (*peerConn).inStep)
-	return slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.answering() && !l.inStep() && (alone || !l.peer.Slow) })
+	return slices.ContainsFunc(w.conns, func(l *peerConn) bool {
+		return l.answering() && !l.inStep() && (alone || !l.peer.Slow || l.deferred)
+	})
 }
 
 // Write stores the blocks, which must not be changed afterwards. It calls done once they,

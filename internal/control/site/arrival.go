@@ -104,9 +104,18 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 			if d.proposing = false; err != nil && d.arrival == nil {
 				decline(err)
 			}
+			if errors.Is(err, ledger.ErrFull) {
+				d.crowdedOut = d.now()
+			}
 			d.reconcile()
 		})
 	}
+}
+
+// CrowdedOut reports whether this node has declined an attempt of the desktop for lack of memory since the given time.
+func (a *Agent) CrowdedOut(name string, since clock.Time) bool {
+	d := a.desktops[name]
+	return d != nil && d.crowdedOut > since
 }
 
 // Hindrance says what keeps this node from taking in a desktop's disk, if that is known.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -54,6 +55,7 @@ type desktop struct {
 	checkpoints checkpoints
 	arrival     *arrival
 	asked       request
+	crowdedOut  clock.Time // when the ledger last had no room for an attempt
 
 	enlisted    bool // among the agent's lessees
 	proposing   bool // a command of propose is in flight, or has just been refused

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -45,6 +46,27 @@ func TestAFullSiteRefusesAndStillFailsANodeOver(t *testing.T) {
 	})
 	revive()
 	w.whole()
+	w.must("desktop", "stop", "d0")
+
+	t.Log("a move that found room as it began finds none for its cutover")
+	placed, filled := make(chan struct{}), make(chan struct{})
+	wait, fill := sync.OnceFunc(func() { close(placed); <-filled }), sync.OnceFunc(func() { close(filled) })
+	defer fill()
+	late.onStep(func(s step) order {
+		if s.Name == "send Prepare" {
+			wait()
+		}
+		return order{}
+	})
+	id := request(late, north)
+	select {
+	case <-placed:
+	case <-w.soon().Done():
+		require.FailNow(t, "the move has opened no attempt")
+	}
+	w.on("north/1").must("desktop", "start", "d0")
+	fill()
+	require.Regexp(t, "^site north is full", late.ends(id, apiv1.MoveState_MOVE_STATE_REFUSED).GetReason())
 	w.must("desktop", "stop", "d0")
 	move(late, north)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -49,5 +51,15 @@ func TestAPeerThatCannotSealSaysNoWhenTheOtherHas(t *testing.T) {
 		s.d.move("b/1")
 		next[handoff.Open](s, to("b/2"))
 		s.runsOn("a/1", handoff.MaxFreeze)
+	})
+}
+
+func TestAMoveWaitsForAnAilingReplicaThatIsOnlyKeepingItsLastProcess(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, 2**plays, func(s stage) {
+		s.ails("a/1").heal()
+		s.d.move("b/1")
+		s.runsOn("b/1", soon)
+		s.d.move("a/2")
+		require.Len(s, next[handoff.Prepared](s, from("a/2")).Replicas, ledger.Replication)
 	})
 }

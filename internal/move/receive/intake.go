@@ -45,6 +45,7 @@ type intake struct {
 	cancel  context.CancelFunc
 	ended   chan struct{}
 
+	began   clock.Time
 	term    store.Term
 	image   *image.Image
 	overlay *replica.Replica
@@ -65,6 +66,7 @@ func (in *intake) write(frame any) error {
 
 // run returns the frame that ends the session.
 func (in *intake) run(ctx context.Context) (any, error) {
+	in.began = clock.Now()
 	if err := in.hello.Check(in.Site.Record(in.name).Spec, in.local); err != nil {
 		return nil, err
 	}
@@ -304,7 +306,7 @@ func (in *intake) watch(ctx context.Context) (err error) {
 }
 
 // allowed is the receiver's side of hold. It also ends a session that was placed here before
-// a drain began, this node began to ail or another became the keeper, so that it is placed anew or refused.
+// a drain began, this node filled or began to ail, or another became the keeper, so that it is placed anew or refused.
 func (in *intake) allowed(placed bool) (err error) {
 	in.Site.Do(func() {
 		state := in.Site.Agent.State()
@@ -318,6 +320,8 @@ func (in *intake) allowed(placed bool) (err error) {
 		case !placed:
 		case !d.KeptBy(in.Site.Agent.Self()):
 			err = errors.New("it no longer keeps the standby")
+		case in.Site.Agent.CrowdedOut(in.name, in.began):
+			err = errors.New("it no longer has the memory to run the desktop")
 		case state.Ailing(in.Self) && in.betterKeeper(state):
 			err = errors.New("it is ailing, and another node can keep the standby")
 		default:
