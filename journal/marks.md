@@ -20,4 +20,4 @@ That proves only that the file was touched, as `chown -R` does too. So such a ma
 
 **Cost.** One write of 76 bytes to a file in memory for each sync at each replica, and one more for each write at the host. One more open file for each replica. A restarted host asks its peers before it writes, which takes a round trip, or 1 s if one is silent.
 
-**What is left.** A node that is a virtual machine can be put back with its memory, kernel and all. Nothing on it can show that, so only a peer that answers does.
+**What is left.** A node that is a virtual machine can be put back with its memory, kernel and all. Nothing on it can show that, so only [the others](bugs/put-back-with-memory.md) can.

@@ -25,7 +25,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
-	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -86,7 +85,7 @@ func Run(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) erro
 	coarsenTimers()
 	for {
 		err := runOnce(ctx, cfg, log, hook)
-		if !errors.Is(err, errFolderReplaced) && !errors.Is(err, consensus.ErrAhead) {
+		if !errors.Is(err, errFolderReplaced) && !site.Reincarnates(err) {
 			return err
 		}
 		log.Error("the daemon starts again, in a new incarnation", "error", err)
@@ -117,7 +116,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 	defer context.AfterFunc(ctx, func() { n.finishCutovers(running); fail(nil) })()
 	n.fail = fail
 	err = n.run(running)
-	if errors.Is(context.Cause(running), consensus.ErrAhead) {
+	if site.Reincarnates(context.Cause(running)) {
 		if err := n.witness.retract(); err != nil {
 			return err
 		}

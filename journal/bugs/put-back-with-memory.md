@@ -6,7 +6,13 @@
 
 **Cause.** Its incarnation, its marks and its files all go back together, so it still counts as a listed replica.
 
-**Status** open, and the node cannot fix it. Every byte that it and the third replica hold is what they would hold had it only been paused since the snapshot, with the write never made. A failover must go on in that case.
-Only a witness outside the machine could tell: the hypervisor's generation ID, which not all offer, or waiting for all three replicas, which would end failovers.
+**Fix,** of the usual case. It was first thought that nothing in the site could tell. But the node's clock goes back with its memory, and the others have had that in every ping. Rule D9: a node that hears an earlier time than it has heard before tells the sender the later one.
+Only the sender judges, by its own clock, so a ping that was merely overtaken does no harm. It then begins a new incarnation, and counts as one old disk. A failover that comes first compares the clocks itself, from what each replica says that it has heard.
 
-**Test.** `TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites` in the simulation.
+**Cost.** Nine bytes in each answer to a ping, and some more in a failover's. A failover is 100 ms longer if a ping falls between two of its answers.
+
+**Status** open if the third node has not heard from it since the snapshot or has restarted its daemon, or if the clock is past the last time that was heard, as when the hypervisor sets it forward.
+In the first case no fix is possible. Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then. An alarm would have to come with every failover after a pause.
+A count of pings in place of the clock would cover the last case. It was not taken, since it must outlive the daemon in `run_dir`, and restoring that folder would then reboot a node's desktops, which [marks](../marks.md) were made to avoid.
+
+**Test.** `TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite` in the simulation. `TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites` shows what is open. No real hypervisor was tried.

@@ -45,6 +45,8 @@ type Ping struct {
 type Pong struct {
 	Sent   clock.Time
 	Vitals Vitals
+
+	Answered clock.Time `cbor:",omitempty"` // by the partner's clock
 }
 
 // Config says what a Monitor works with. Its functions are called on the loop, except for Sync.
@@ -102,7 +104,7 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case Ping:
 		m.asked = m.asked || msg.Probe
-		m.cfg.Send(from, Pong{msg.Sent, m.vitals})
+		m.cfg.Send(from, Pong{msg.Sent, m.vitals, m.cfg.Loop.Now()})
 	case Pong:
 		if p := m.paths[from]; p != nil {
 			p.answered(m.cfg.Loop.Now(), msg)

@@ -35,6 +35,11 @@ import (
 // ErrLost is why the daemon of a node that has been declared lost stops.
 var ErrLost = errors.New("an operator has declared this node lost")
 
+// Reincarnates reports whether a daemon that has failed with err should start again in a new incarnation.
+func Reincarnates(err error) bool {
+	return errors.Is(err, consensus.ErrAhead) || errors.Is(err, ErrPutBack)
+}
+
 // Config says what an Agent works with. Its functions are called on the loop, and must not block.
 type Config struct {
 	Self          cluster.Member
@@ -139,6 +144,7 @@ type Agent struct {
 	loans           loans
 	origins         origins
 	vitals          *vitals
+	chimes          chimes
 	space           ledger.Space // as last measured
 	standing        *standing
 	steadiness      steadiness
@@ -166,7 +172,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
-	a.tokenAges = newAges()
+	a.tokenAges, a.chimes = newAges(), chimes{}
 	a.loans.lent = map[string]*loan{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
@@ -352,7 +358,11 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.failureDetector.heard(from.Node, msg)
 	case health.Ping, health.Pong:
 		if local {
-			a.vitals.monitor.Receive(from.Node, msg)
+			a.healthCame(from, msg)
+		}
+	case Chime:
+		if local {
+			a.chimeCame(msg)
 		}
 	case Sound, Sounding, Sounded:
 		if local {

@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,6 +25,10 @@ type Reading struct {
 	Read
 	Position   store.Position
 	Provenance Provenance `cbor:",omitzero"`
+
+	// At is by its sender's clock, and Heard is what that knows of the other replicas' (D9).
+	At    clock.Time `cbor:",omitempty"`
+	Heard []Chime    `cbor:",omitempty"`
 }
 
 // A failover is the leader's reading of a desktop's replicas in one epoch.
@@ -32,6 +37,9 @@ type failover struct {
 	began       clock.Time
 	positions   map[cluster.Member]store.Position
 	provenances map[cluster.Node]Provenance
+
+	// A reading counts only if its clock has passed what each reader had heard as it first answered. One that is repeated has, unless its node has been put back.
+	heard, readAt chimes
 }
 
 func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unlistings} }
@@ -39,14 +47,14 @@ func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unl
 func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
 	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.replica != nil && d.replica.Idle() && d.replicaID == d.record.Spec.ID {
-		a.Send(from, Reading{r, d.replica.Stamp().Position, d.provenance()})
+		a.Send(from, Reading{r, d.replica.Stamp().Position, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
 	}
 }
 
 func (e *task) poll() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
-		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}}
+		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, heard: chimes{}, readAt: chimes{}}
 	}
 	for _, r := range e.record.Replicas {
 		m := e.ledger.Member(r.Node)
@@ -60,9 +68,20 @@ func (e *task) poll() {
 
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
 	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
-		e.failover.positions[from], e.failover.provenances[from.Node] = r.Position, r.Provenance
+		e.failover.note(from, r)
 		e.assign()
 	}
+}
+
+func (f *failover) note(from cluster.Member, r Reading) {
+	if f.readAt[from.Node].Member != from {
+		for _, c := range r.Heard {
+			f.heard.add(c)
+		}
+	}
+	f.readAt.add(Chime{from, r.At})
+	f.positions[from], f.provenances[from.Node] = r.Position, r.Provenance
+	maps.DeleteFunc(f.positions, func(m cluster.Member, _ store.Position) bool { return f.heard.outrun(f.readAt[m.Node]) })
 }
 
 // assign gives the desktop to the replica with the newest disk of a quorum, so that no log has to be fetched.

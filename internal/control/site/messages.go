@@ -23,7 +23,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
 	37: handoff.Doubt{}, 38: handoff.Cede{},
 
-	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 48: health.Ping{}, 49: health.Pong{},
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
 	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},

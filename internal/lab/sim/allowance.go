@@ -19,7 +19,7 @@ type trouble struct {
 	revocable    time.Duration // when the node last gave cause to revoke it
 	declaredLost bool
 	forked       bool // its ledger is not its site's
-	ahead        bool // all of its site's voters have been restored while it stayed on
+	ahead        bool // it must begin again: its voters have been restored while it stayed on, or its own clock has
 }
 
 // afflict begins a fault at the node, and returns the function that ends it.

@@ -11,7 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -224,7 +223,7 @@ func (d *daemon) changed(rec *ledger.Desktop) {
 func (d *daemon) failed(err error) {
 	if late := d.w.awaited; errors.Is(err, site.ErrOutlived) && late != nil && late.on && late != d.node {
 		d.w.after(time.Second, func() { d.crashOnto(memfs.New()).heal() }) // as the error says
-	} else if errors.Is(err, consensus.ErrAhead) && d.trouble.ahead {
+	} else if site.Reincarnates(err) && d.trouble.ahead {
 		d.w.after(0, func() { d.crash().heal() }) // for a new incarnation
 	} else if !d.trouble.declaredLost {
 		d.w.failf("the daemon of %s gave up: %w", d.name, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
@@ -116,7 +117,51 @@ func TestANewHostThatIsPutBackWithItsMarksToWhenItWasAPeerLosesNoWrite(t *testin
 	})
 }
 
-// A snapshot of a virtual machine keeps its marks just as they were. The world fails a boot that lacks an acknowledged write.
+// goesBackWithMemory has writes acknowledged that a/3 misses, crashes their host, and returns a/2 to a snapshot, which keeps its marks just as they were.
+// Most hypervisors return its clock too. The world fails a boot that lacks an acknowledged write.
+func (s stage) goesBackWithMemory(age time.Duration, withClock bool) (host *fault) {
+	n := s.node("a/2")
+	s.stormy, s.d.idle = true, true
+	s.run(time.Second)
+	disk, ram, then := n.fs.Snapshot(), n.ram.Snapshot(), n.clock()
+	lag := lose[replica.Append](s, to("a/3"))
+	s.d.idle = false
+	s.keepsWriting(age)
+	host = s.node("a/1").crash()
+	down := n.crashDaemon()
+	lag.stop()
+	if n.fs, n.ram = disk, ram; withClock {
+		n.origin, n.trouble.ahead = n.origin-(n.clock()-then), true
+	}
+	n.spoilCopies()
+	down.heal()
+	return host
+}
+
+func TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite(t *testing.T) {
+	patient := config{sites: []int{3, 3}, failoverAfter: 20 * time.Second}
+	t.Run("it is told, and begins again", func(t *testing.T) {
+		playOn(t, patient, *plays, func(s stage) {
+			was := s.node("a/2").incarnation
+			s.goesBackWithMemory(10*time.Second, true)
+			s.run(soon)
+			require.NotEqual(s, was, s.node("a/2").incarnation)
+			s.staysStopped(2 * s.failoverAfter)
+		})
+	})
+	t.Run("a failover reads it first", func(t *testing.T) {
+		playOn(t, patient, *plays, func(s stage) {
+			lose[site.Chime](s)
+			host := s.goesBackWithMemory(10*time.Second, true)
+			lose[site.Reading](s, from("a/1"))
+			host.heal()
+			s.staysStopped(soon)
+			require.True(s, s.d.record.Recovering())
+			s.net.taps = nil
+		})
+	})
+}
+
 func TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites(t *testing.T) {
 	var reached bool
 	err := simulate(0, nil, func(w *world) {
@@ -125,18 +170,8 @@ func TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites(t *testing.T) {
 		s := stage{w, w.create("ann", "a")}
 		s.rest()
 		s.runsOn("a/1", 0)
-		n := s.node("a/2")
-		s.stormy, s.d.idle = true, true
-		s.run(time.Second)
-		disk, ram := n.fs.Snapshot(), n.ram.Snapshot()
-		lose[replica.Append](s, to("a/3"))
-		s.d.idle = false
-		s.keepsWriting(time.Second)
-		s.node("a/1").crash()
-		down := n.crashDaemon()
-		n.fs, n.ram, s.net.taps, reached = disk, ram, nil, true
-		n.spoilCopies()
-		down.heal()
+		s.goesBackWithMemory(time.Second, false)
+		reached = true
 		s.run(3 * s.failoverAfter)
 	})
 	require.True(t, reached, err)
