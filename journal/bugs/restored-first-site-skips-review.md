@@ -1,15 +1,18 @@
-# A site restored from before the others had formed does not find them
+# A site restored from before the others had formed did not find them
 
 **Found by** a tester.
 
-**How it shows.** The first site is restored with its keys and roster, from before there was a second. A desktop that has since moved runs at both, and no alarm says so.
+**How it showed.** The first site was restored with its keys and roster, from before there was a second. A desktop that had since moved ran at both, and no alarm said so.
 
-**Cause.** There are two. The restored nodes drop the datagrams of nodes that their roster lacks, so they never hear of the others. And the review ended at once, since the ledger knew of no other site, and adding one later began none.
+**Cause.** There were two. The restored nodes dropped the datagrams of nodes that their roster lacked, so they never heard of the others. And the review ended at once, since the ledger knew of no other site, and adding one later began none.
 
-**Fix,** of the second. A ledger that has desktops asks each site that is new to it [for twins](twin-outlives-upgrade.md), and holds nothing meanwhile. So once one restored node is given another site's file `roster`, the stale copy is set aside. That was checked on a running cluster.
+**Fix.** A node that starts with a roster which lists no other site dials the address of an unknown datagram, and pulls the roster if a node of its cluster answers. The others need no change, since they have always sent it digests.
+A ledger that has desktops then asks each site that is new to it [for twins](twin-outlives-upgrade.md), and holds nothing meanwhile, so the stale copy is set aside.
 
-**Cost.** A new site sends each other one its records once. A desktop that was erased there runs again until its site next restarts.
+Having the others introduce themselves was rejected. They cannot tell a node that is silent from one that agrees with them, so all would have had to dial the first site for ever.
 
-**Status** open for the first, and no fix was tried. It would have nodes take entries from a sender that their roster lacks, which includes those that have been expelled.
+**Cost.** The stale copy runs for the seconds until a digest comes. A new site sends each other one its records once. A desktop that was erased there runs again until its site next restarts.
+Anyone can make such a node begin a TLS handshake with an address of their choice, once in 2 s. A node that joined and was expelled after the backup is believed until an honest one has been heard, as one that joined before it always was.
+A backup that lists other sites, all of whose nodes have since been replaced, still needs a current roster copied in.
 
-**Test.** `TestASiteThatIsNewToTheLedgerIsAskedAboutTwins`. `TestANodeRestoredFromBeforeAnyOtherSiteCatchesUp` shows what is open, with a stand-in for the transport.
+**Test.** `TestASiteThatIsRestoredWithItsKeysFromBeforeAnyOtherFindsTheOthers` on real nodes, `TestAStrangerIsDialledOnlyIfItIsOfTheClusterAndNotRemoved` and `TestASiteThatIsNewToTheLedgerIsAskedAboutTwins`. The first replaces a test with a stand-in for the transport.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func names(sites, each int) (nodes []cluster.Node) {
@@ -33,12 +32,8 @@ type crowd struct {
 const oneWay = 40 * time.Millisecond
 
 func newCrowd(ctx context.Context, r *rig, books map[cluster.Node]*Book, workers *sync.WaitGroup) *crowd {
-	return newCutCrowd(ctx, r, books, workers, func(_, _ cluster.Node) bool { return false })
-}
-
-func newCutCrowd(ctx context.Context, r *rig, books map[cluster.Node]*Book, workers *sync.WaitGroup, cut func(from, to cluster.Node) bool) *crowd {
 	c := &crowd{keepers: map[cluster.Node]*Keeper{}}
-	c.cut.Store(&cut)
+	c.cut.Store(new(func(_, _ cluster.Node) bool { return false }))
 	for node, book := range books {
 		k := newKeeper(Config{Book: book, Identity: r.identities[node], Log: slog.New(slog.DiscardHandler), Send: func(to cluster.Node, payload []byte) {
 			if c.bytes.Add(int64(len(payload))); !(*c.cut.Load())(node, to) {
@@ -132,25 +127,4 @@ func TestASignersOwnNewAddressReachesANodeThatCannotPullFromIt(t *testing.T) {
 	signer.tell(signer.View(), "a/2")
 	require.NoError(t, other.lookInto(t.Context(), <-other.rumours))
 	require.Equal(t, "new:1", other.View().Members["a/1"].Address)
-}
-
-// The cut stands for the transport, which drops a datagram whose sender is not in the receiver's roster.
-func TestANodeRestoredFromBeforeAnyOtherSiteCatchesUp(t *testing.T) {
-	r := newRig(t, "a/1")
-	s := r.signer("a/1")
-	r.enrol(s, "b/1")
-	var learned bool
-	synctest.Test(t, func(t *testing.T) {
-		books := map[cluster.Node]*Book{"a/1": r.book(r.first), "b/1": {trust: s.book.trust, path: r.TempDir() + "/" + fileName}}
-		books["b/1"].publish(s.book.View().entries)
-		known := func(from, to cluster.Node) bool { _, ok := books[to].View().Members[from]; return ok }
-		var workers sync.WaitGroup
-		ctx, cancel := context.WithCancel(t.Context())
-		newCutCrowd(ctx, r, books, &workers, func(from, to cluster.Node) bool { return !known(from, to) })
-		<-time.After(time.Minute)
-		learned = known("b/1", "a/1")
-		cancel()
-		workers.Wait()
-	})
-	openbug.Shows(t, "restored-first-site-skips-review", func(t openbug.T) { require.True(t, learned) })
 }

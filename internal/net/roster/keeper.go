@@ -71,6 +71,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	workers.Go(func() { k.gossip(ctx) })
 	workers.Go(func() { k.listen(ctx) })
 	workers.Go(func() { k.tend(ctx) })
+	workers.Go(func() { k.seek(ctx) })
 	workers.Wait()
 	return nil
 }
@@ -136,9 +137,13 @@ func (k *Keeper) answer(from cluster.Node, question any) any {
 }
 
 func (k *Keeper) dial(ctx context.Context, to cluster.Node, question any) (any, error) {
+	return exchange(ctx, question, func(ctx context.Context) (*wan.Conn, error) { return k.cfg.Transport.Dial(ctx, to, service) })
+}
+
+func exchange(ctx context.Context, question any, dial func(context.Context) (*wan.Conn, error)) (any, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeWithin)
 	defer cancel()
-	conn, err := k.cfg.Transport.Dial(ctx, to, service)
+	conn, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}

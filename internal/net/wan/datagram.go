@@ -118,6 +118,7 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 	}
 	from, err := t.taggedPeer(h.sender)
 	if err != nil {
+		t.noteStranger(source.Remote)
 		return err
 	}
 	body, err := from.sealer.open(packet)

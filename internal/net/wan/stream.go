@@ -68,6 +68,7 @@ func (c *Conn) limitUnsent() error {
 	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 }
 
+// dial takes any node that has not been removed if the contact names none.
 func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
 	tcp, err := t.connect(ctx, to.Address, redial)
 	if err != nil {
@@ -77,7 +78,9 @@ func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string
 		shortenTimeouts(tcp)
 	}
 	config := t.config.Identity.PeerTLS(func(node cluster.Node) error {
-		if node != to.Node {
+		if to.Node == "" && t.config.Roster.Removed(node) {
+			return removedError(node)
+		} else if to.Node != "" && node != to.Node {
 			return fmt.Errorf("the node at %s is %s", to.Address, node)
 		}
 		return nil

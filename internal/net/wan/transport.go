@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -72,6 +73,7 @@ type Transport struct {
 	udp       *net.UDPConn
 	names     *resolve.Resolver    // resolve.System, but for tests
 	strangers *places.Pool[string] // by address
+	unknown   chan netip.AddrPort  // see Strangers
 	version   int                  // Version, but for tests
 	silence   time.Duration        // see maxSilence
 	stall     time.Duration        // see stallAfter
@@ -107,6 +109,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 	t := &Transport{
 		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence, stall: stallAfter,
 		strangers: places.New[string](maxStrangers+1, maxStrangers),
+		unknown:   make(chan netip.AddrPort, 1),
 		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		peers:     map[cluster.Node]*peer{},
 		handlers:  map[string]handler{},
