@@ -107,7 +107,7 @@ func (m *Member) shuns(from cluster.Node, term uint64) bool {
 		r.began = now
 		m.cfg.Send(from, Outlived{term})
 	case now.Sub(r.began) > strandedAfter && slices.Contains(m.log.export().voters(), raftID(from)):
-		m.cfg.Failed(fmt.Errorf("%w; its files are as they were: to have it follow %s, move its data folder aside and start it on an empty one", ErrStranded, from))
+		m.cfg.Failed(fmt.Errorf("%w; its files are as they were: to have it follow %s, move its data folder aside, but for any keys in it, and start it on an empty one", ErrStranded, from))
 	}
 	return true
 }

@@ -24,7 +24,7 @@ var (
 
 	// ErrOutlived is why the daemon of a node stops whose forced ledger has given way.
 	ErrOutlived = errors.New("'site recover' restarted the ledger on this node, but the site's other nodes have gone on with a quorum and a later one; " +
-		"this node's files are as they were: to have it follow them, move its data folder aside and start it on an empty one")
+		"this node's files are as they were: to have it follow them, move its data folder aside, but for any keys in it, and start it on an empty one")
 )
 
 // A survey finds out which of the site's nodes are left.
