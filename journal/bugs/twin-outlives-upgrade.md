@@ -13,12 +13,12 @@ An erasure now says whether its site had ruled a twin out, and no other stops a 
 
 Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [erased](upgrade-erases-real-desktop.md) the real desktop. Raising one desktop's epoch before knowing which is real would send users to the twin.
 
-**Cost.** A site that is restored from before a desktop left, and was erased elsewhere in version 2, runs it again. Its ledger and the other's are just as they would be had a twin been erased.
-A stale copy from a backup of version 2 boots, and runs until both sites are in version 3. There are two new ledger commands. The rule has no model.
+**Cost.** A stale copy from a backup of version 2 boots, and runs until both sites are in version 3. There are two new ledger commands. The rule has no model.
 
-**Status** open in two cases.
+**Status** open in three cases. Each lacks a fact that a site in version 2 never stored or sends, so a change could only swap the harm for its opposite.
 
 - A twin begins at a site in version 2 after the real one's site has been upgraded, and that whole site restarts before the other is upgraded. A site in version 2 tells only an epoch, so this looks exactly like a restore from before a move to it. Giving way is right far more often, and the disk is kept.
 - The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both then run, under an alarm, until an operator erases one.
+- A site is restored from before a desktop left, and was erased elsewhere in version 2. It runs it again, since its ledger and the other's are just as they would be had a twin been erased.
 
-**Test.** `internal/control/ledger/twins_test.go`, and `TestTwinsFindOutFromTheirMovesWhichIsStale` in the simulation. `TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop` shows what is open.
+**Test.** `internal/control/ledger/twins_test.go`, and `TestTwinsFindOutFromTheirMovesWhichIsStale` in the simulation. `TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop` and `TestADesktopThatAnEarlierReleaseErasedElsewhereDoesNotOutliveARestore` show what is open.

@@ -191,7 +191,7 @@ func (c Outdated) apply(t *txn) error {
 // Concerns reports whether a sighting from a site's answer to a review is worth a place in the ledger.
 func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(seen) || s.forgotStandby(by, seen) {
+	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
 	return seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
@@ -238,7 +238,7 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 		return false
 	case t.rivals(by, seen):
 		return NoteTwin{seen}.apply(t) == nil
-	case t.undead(seen):
+	case t.undead(by, seen):
 		seen.ID = "" // so that its disk is set aside, with what has been written since
 		t.surrender(seen)
 	case d.Unproven == 0 || seen.Epoch <= d.Unproven || t.LostSites[seen.Site] && seen.Epoch <= d.Outranks:

@@ -56,10 +56,11 @@ func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 	return d.Unproven != 0 && seen.Epoch > d.Unproven || s.Directory.Review.Wary && (seen.Epoch >= d.Sighting().Epoch || seen.Site == by && !seen.Deleted)
 }
 
-// undead reports whether a wary review has found that a resident which has run since was erased here, in entries that were lost.
-func (s *State) undead(seen Sighting) bool {
+// undead reports whether a wary review has found that a resident which has run since was erased: here, in entries that were lost, or by the site that answers, which had ruled a twin out.
+func (s *State) undead(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && seen.Deleted && seen.Site == s.Site && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
+	erased := seen.Deleted && (seen.Site == s.Site || seen.Site == by && seen.Sole)
+	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && erased && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
 }
 
 // NoteTwin records that the site of the sighting has, or had, a desktop with a resident's name.

@@ -129,6 +129,25 @@ func TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop(t *testing.T) {
 	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(twin.Name).Presence) })
 }
 
+func TestADesktopThatASiteNewToTheLedgerHasErasedIsSetAside(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.do(AddSites{[]cluster.Site{"e"}})
+	f.hear("e", Sighting{Name: name, ID: specOf(name).ID, Site: "e", Epoch: 3, Deleted: true, Sole: true})
+	require.Equal(t, Deleted, f.Desktop(name).Presence)
+	require.NotEmpty(t, f.Doubts("a/1", name, specOf(name).ID))
+}
+
+// Site a is restored from before the desktop left for d, which erased it in version 2.
+func TestADesktopThatAnEarlierReleaseErasedElsewhereDoesNotOutliveARestore(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.coldStart()
+	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
+	f.hear("d", erased)
+	f.answer("b", "c")
+	f.says(SettleTwin{By: "d", Sighting: erased})
+	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.NotEqual(t, Resident, f.Desktop(name).Presence) })
+}
+
 func TestASiteThatIsNewToTheLedgerIsAskedAboutTwins(t *testing.T) {
 	f, name := newReviewFixture(t)
 	f.do(AddSites{[]cluster.Site{"e"}})

@@ -11,17 +11,18 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
-// seek finds the other sites for a node that has started with a roster which lists none, and so may have been restored from before they formed.
-// Their nodes still send it digests, so it pulls from where those come. Entries prove themselves.
+// seek finds the other sites for a node that may have been restored with a roster from before their nodes joined.
+// Those still send it digests, so it pulls from where they come. Entries prove themselves.
 //
-// It goes on once it has found one, which may be a node that keeps quiet about its own expulsion.
+// It ends on hearing from a node elsewhere that it knew at its start. One that it has found may keep quiet about its own expulsion.
 func (k *Keeper) seek(ctx context.Context) {
-	if slices.ContainsFunc(k.View().nodes, func(n cluster.Node) bool { return n.Site() != k.self.Site() }) {
-		return
-	}
+	elsewhere := slices.DeleteFunc(slices.Clone(k.View().nodes), func(n cluster.Node) bool { return n.Site() == k.self.Site() })
 	for {
 		select {
 		case at := <-k.cfg.Transport.Strangers():
+			if slices.ContainsFunc(elsewhere, func(n cluster.Node) bool { return k.cfg.Transport.Speaks(n) != 0 }) {
+				return
+			}
 			if err := k.pullFromStranger(ctx, at); err != nil {
 				k.cfg.Log.Debug("the sender of a datagram has no roster for this node", "from", at, "error", err)
 			}
