@@ -6,7 +6,7 @@
 
 **Cause.** Its incarnation, its marks and its files all go back together, so it still counts as a listed replica.
 
-**Fix,** of the usual case. It was first thought that nothing in the site could tell. But the node's clock goes back with its memory, and the others have had that in every ping. Rule D9: a node that hears an earlier time than it has heard before tells the sender the later one.
+**Fix,** of the usual case. It was first thought that nothing in the site could tell. But the node's clock goes back with its memory, and the others have had that in every ping. Rule D9: a node that hears a time over a second earlier than it has heard before tells the sender the later one.
 Only the sender judges, by its own clock, so a ping that was merely overtaken does no harm. It then begins a new incarnation, and counts as one old disk. A failover that comes first compares the clocks itself, from what each replica says that it has heard.
 
 **Cost.** Nine bytes in each answer to a ping, and some more in a failover's. A failover is 100 ms longer if a ping falls between two of its answers.

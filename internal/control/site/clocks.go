@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -13,6 +14,9 @@ import (
 
 // ErrPutBack ends a daemon whose node must begin again as after a reboot.
 var ErrPutBack = errors.New("another node has heard from this one at a time that its clock has yet to reach, so it has been put back with its memory")
+
+// overtakenBy is how late a ping may be without an answer that says so, which would be harmless but of no use.
+const overtakenBy = time.Second
 
 // A Chime says that a node's clock has shown a time. As a message, it tells that node so.
 type Chime struct {
@@ -44,7 +48,7 @@ func (a *Agent) healthCame(from cluster.Member, msg any) {
 	case health.Pong:
 		c.At = msg.Answered
 	}
-	if a.chimes.outrun(c) && a.ledger.Guarded() {
+	if a.chimes.outrun(c) && a.chimes[from.Node].At.Sub(c.At) > overtakenBy && a.ledger.Guarded() {
 		a.Send(from.Node, a.chimes[from.Node])
 	}
 	a.chimes.add(c)
