@@ -9,6 +9,9 @@
 | A checkpoint that the host's new daemon had taken at once was replaced | It had no position until a write was acknowledged, and took that of the checkpoint before | It has the position of the host's disk |
 | The desktop booted before the review had answered, and got no new checkpoint until its next boot or move. A lost site would have cost every write since the restore | Its own epoch was below the old checkpoint's, so each new one was taken for a late message | A checkpoint, and a change of user, have the epoch in which the desktop is announced |
 
+400 random histories of restores, restarts at either site, moves inside a site and evictions then each set exactly the later checkpoints aside.
+An operator's `desktop delete` still erases the desktop's standbys, with a later checkpoint that they have not yet had cause to set aside.
+
 **Cost.** A search's answer has up to 16 positions more. An eviction that sets a checkpoint aside frees no disk until an operator removes it. While a restarted site waits for a silent one, its desktops' standbys give up only their memory.
 
 **Test.** `internal/lab/sim/superseded_test.go`, and `TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack`.

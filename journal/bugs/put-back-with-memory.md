@@ -15,4 +15,4 @@ Only the sender judges, by its own clock, so a ping that was merely overtaken do
 In the first case no fix is possible. Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then. An alarm would have to come with every failover after a pause.
 A count of pings in place of the clock would cover the last case. It was not taken, since it must outlive the daemon in `run_dir`, and restoring that folder would then reboot a node's desktops, which [marks](../marks.md) were made to avoid.
 
-**Test.** `TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite` in the simulation. `TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites` shows what is open. No real hypervisor was tried.
+**Test.** `TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite` in the simulation. `TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites` shows what is open. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.
