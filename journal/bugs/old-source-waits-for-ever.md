@@ -9,5 +9,6 @@
 **Fix.** The receiver refuses such a sender for good, unless the missing node has been silent for less than `failover_after`.
 
 **Cost.** During an upgrade such a move is refused sooner than one from an upgraded host.
+The refusal at first said that the move "waits", and so did the manual. `audit run --old` still reports it as a violation, which it is of the promise that such a site takes moves.
 
 **Test.** `TestASenderOfTheLastReleaseDoesNotWaitForEverForAThirdReplica` in move/receive.

@@ -95,14 +95,19 @@ func WarnOfFallback(g guest.Guest, tracker string, log *slog.Logger) {
 	}
 }
 
-// Start spawns a guest and attaches it.
-func Start(ctx context.Context, dir, command string, spec any, log *slog.Logger) (Guest, error) {
+// Start spawns a guest and attaches it. It kills one that has not answered within the limit.
+func Start(ctx context.Context, dir, command string, spec any, limit time.Duration, log *slog.Logger) (Guest, error) {
 	child, err := Spawn(dir, command, spec)
 	if err != nil {
 		return nil, err
 	}
-	g, err := Attach(ctx, dir, log)
+	wait, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	g, err := Attach(wait, dir, log)
 	if err != nil {
+		if wait.Err() != nil && ctx.Err() == nil {
+			err = fmt.Errorf("the guest's process did not answer within %v of its start", limit)
+		}
 		_ = child.Kill()
 		_, _ = child.Wait()
 	}

@@ -114,7 +114,7 @@ func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, erro
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
 		s := spec{d.options, c}
 		s.Dir = dir
-		return process.Start(ctx, dir, Command, s, d.options.Log)
+		return process.Start(ctx, dir, Command, s, supervisorTimeout, d.options.Log)
 	})
 	err = retype(err, guest.ErrNoEmulator)
 	d.trials.note(c, err)

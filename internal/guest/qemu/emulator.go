@@ -28,6 +28,12 @@ import (
 const (
 	startTimeout = time.Minute
 
+	// failedSaveEnds is how long QEMU has to close the stream of a save that it has reported as failed.
+	failedSaveEnds = 250 * time.Millisecond
+
+	// supervisorTimeout leaves a supervisor the time to report a QEMU that does not start.
+	supervisorTimeout = startTimeout + 15*time.Second
+
 	// endTimeout is how long a QEMU that has failed has to end, and so to say why.
 	endTimeout = time.Second
 
@@ -192,34 +198,31 @@ func (e *emulator) stop() error {
 
 // save stores the devices of a machine that has stopped since it was last saved.
 // It must read the stream to its end: QEMU reports completion sooner, but may refuse to resume until it has closed that.
-// It has no timer, since a save that QEMU began late would wait for a reader for ever. Each has a new socket, so none can meet an earlier one's connection.
+// It has no timer, since a save that QEMU began late would wait for a reader for ever. Each has a new socket, so none can meet an earlier one's bytes.
+// That has no path, since the guest's folder may have been removed.
 func (e *emulator) save(d *devices) error {
-	path := filepath.Join(e.dir, outgoingSocket)
-	_ = os.Remove(path) // Listen meets any error
-	listener, err := socket.Listen(path)
+	const name = "outgoing"
+	stream, theirs, err := socketPair()
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	if err := e.monitor.Execute("migrate", qmp.Args{"uri": "unix:" + outgoingSocket}, nil); err != nil {
+	defer stream.Close()
+	if err := errors.Join(e.monitor.Give(name, theirs), theirs.Close()); err != nil {
+		return err
+	}
+	if err := e.monitor.Execute("migrate", qmp.Args{"uri": "fd:" + name}, nil); err != nil {
 		return err
 	}
 	outcome := make(chan error, 1)
 	go func() {
 		err := e.migrated()
-		if outcome <- err; err != nil { // QEMU may never connect
-			listener.Close()
+		if outcome <- err; err != nil { // QEMU may never close its end
+			_ = stream.SetReadDeadline(time.Now().Add(failedSaveEnds))
 		}
 	}()
-	stream, err := listener.Accept()
-	if err != nil {
-		listener.Close()
-		return cmp.Or(<-outcome, err)
-	}
-	defer stream.Close()
 	err = d.store(stream)
 	_, _ = io.Copy(io.Discard, stream)
-	return errors.Join(err, <-outcome)
+	return cmp.Or(<-outcome, err)
 }
 
 // load is for an arriving machine, once. It adds the extra devices, and then gives all their state.

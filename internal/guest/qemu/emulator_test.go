@@ -1,51 +1,60 @@
 package qemu
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
-	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // A save ends on QEMU's word and on nothing else, and leaves the next one nothing of its own.
 func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
-	ours, theirs := net.Pipe()
+	ours, file, err := socketPair()
+	require.NoError(t, err)
 	defer ours.Close()
-	e := &emulator{dir: t.TempDir()}
+	theirs, err := net.FileConn(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	e := new(emulator)
 	saves := []struct{ stream, status string }{{"", "failed"}, {"half", "failed"}, {"whole", "completed"}}
 	go func() {
 		defer theirs.Close()
-		requests := json.NewDecoder(theirs)
-		answer := func(events string) {
-			assert.NoError(t, requests.Decode(new(any)))
+		answer := func(events string) (given []int) {
+			oob := make([]byte, unix.CmsgSpace(4))
+			_, n, _, _, err := theirs.(*net.UnixConn).ReadMsgUnix(make([]byte, 1024), oob)
+			assert.NoError(t, err)
+			if messages, _ := unix.ParseSocketControlMessage(oob[:n]); len(messages) > 0 {
+				given, _ = unix.ParseUnixRights(&messages[0])
+			}
 			fmt.Fprint(theirs, events, `{"return":{}}`)
+			return given
 		}
 		const migration = `{"event":"MIGRATION","data":{"status":%q}}`
 		answer("")
 		for _, s := range saves {
+			given := answer("")
+			if !assert.Len(t, given, 1) {
+				return
+			}
+			conn := os.NewFile(uintptr(given[0]), "outgoing")
+			defer conn.Close() // the first is left open until then
 			answer(fmt.Sprintf(migration, "setup"))
 			if s.stream != "" {
-				conn, err := socket.Dial(t.Context(), filepath.Join(e.dir, outgoingSocket))
-				if !assert.NoError(t, err) {
-					return
-				}
 				fmt.Fprint(conn, s.stream)
 				conn.Close()
 			}
 			fmt.Fprintf(theirs, migration, s.status)
 		}
 	}()
-	var err error
 	e.monitor, err = qmp.Open(ours)
 	require.NoError(t, err)
 	d := new(devices)

@@ -20,7 +20,6 @@ const (
 // The files in that folder.
 const (
 	screenSocket   = "screen"
-	outgoingSocket = "outgoing"
 	incomingSocket = "incoming"
 	seedFile       = "seed.iso"
 )

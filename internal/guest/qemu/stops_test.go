@@ -73,6 +73,16 @@ func TestAnArrivingGuestSaysWhenItHasGotGoing(t *testing.T) {
 	require.Eventually(t, func() bool { return slices.Equal([]int{usual}, next.nices()) }, patience, 10*time.Millisecond)
 }
 
+func TestAGuestWhoseFolderHasBeenRemovedStillMoves(t *testing.T) {
+	r := newRig(t, process.TrackAuto)
+	v := r.create(false)
+	v.run()
+	require.NoError(t, v.PressPowerButton(t.Context())) // which shows that it runs, and is too early to be heeded
+	require.NoError(t, os.RemoveAll(filepath.Join(r.driver.options.Dir, v.Config().ID)))
+	v.pause()
+	require.NoError(t, v.successor().Restore(t.Context()))
+}
+
 func niceOf(t *testing.T, thread int) int {
 	weight, err := unix.Getpriority(unix.PRIO_PROCESS, thread)
 	require.NoError(t, err)

@@ -49,7 +49,7 @@ func (d *Driver) try(c guest.Config) error {
 		return o.(outcome).err
 	}
 	c.ID, c.MemoryBytes, c.DiskBytes, c.Arriving = "trial-"+rand.Text()[:10], MinMemory, mib, false
-	g, err := d.start(context.Background(), c) // which startTimeout bounds
+	g, err := d.start(context.Background(), c) // which supervisorTimeout bounds
 	if err == nil {
 		g.Kill()
 		_ = g.Close() // what it leaves, the next daemon clears up

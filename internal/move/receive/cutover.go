@@ -3,6 +3,7 @@ package receive
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -35,7 +36,7 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 func shortRefusal(why error, state *ledger.State, senderVersion int) protocol.Refusal {
 	mayBeBrief := slices.ContainsFunc(slices.Collect(maps.Values(state.Nodes)), func(n ledger.Node) bool { return n.Health == ledger.Down })
 	if senderVersion < ledger.GuardedSince && !mayBeBrief {
-		return protocol.Refusal{Reason: why.Error(), Final: true}
+		return protocol.Refuse("a move from a host of the last release needs a third replica%s", strings.TrimPrefix(why.Error(), ledger.ErrShortfall.Error()))
 	}
 	return protocol.Refusal{Reason: why.Error(), Held: true, Short: true}
 }

@@ -3,8 +3,12 @@ package qmp
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
+	"os"
+	"syscall"
 	"time"
 )
 
@@ -20,20 +24,44 @@ type Event struct {
 
 // A Client reads only inside its methods, which are for one goroutine at a time. Closing the connection ends any of them.
 type Client struct {
-	requests *json.Encoder
-	replies  *json.Decoder
-	last     map[string]Event
+	conn    io.Writer
+	replies *json.Decoder
+	last    map[string]Event
 }
 
 // Open begins a session on a connection to a monitor.
 func Open(conn io.ReadWriter) (*Client, error) {
-	c := &Client{requests: json.NewEncoder(conn), replies: json.NewDecoder(conn), last: map[string]Event{}}
+	c := &Client{conn: conn, replies: json.NewDecoder(conn), last: map[string]Event{}}
 	return c, c.Execute("qmp_capabilities", nil, nil)
 }
 
 // Execute carries out a command, and decodes what it returns into result unless that is nil.
 func (c *Client) Execute(command string, args Args, result any) error {
-	err := c.requests.Encode(struct {
+	return c.execute(c.conn, command, args, result)
+}
+
+// Give passes QEMU a copy of a file, which later commands know by the name. The connection must be a unix socket.
+func (c *Client) Give(name string, file *os.File) error {
+	conn, ok := c.conn.(*net.UnixConn)
+	if !ok {
+		return errors.New("the monitor's connection cannot carry a file")
+	}
+	return c.execute(carrier{conn, file}, "getfd", Args{"fdname": name}, nil)
+}
+
+// A carrier sends its file along with what is written to it.
+type carrier struct {
+	conn *net.UnixConn
+	file *os.File
+}
+
+func (c carrier) Write(p []byte) (int, error) {
+	n, _, err := c.conn.WriteMsgUnix(p, syscall.UnixRights(int(c.file.Fd())), nil)
+	return n, err
+}
+
+func (c *Client) execute(w io.Writer, command string, args Args, result any) error {
+	err := json.NewEncoder(w).Encode(struct {
 		Execute   string `json:"execute"`
 		Arguments Args   `json:"arguments,omitempty"`
 	}{command, args})
