@@ -93,6 +93,9 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 func (m *Member) newest() (*logImage, cluster.Node) {
 	best := m.log.export()
 	term, leader := best.hard.GetTerm(), cluster.Node("")
+	if running := m.runningLog(); running != nil {
+		best = running
+	}
 	for _, node := range m.cfg.Nodes {
 		s := m.census.answers[node]
 		if s == nil {
@@ -106,6 +109,27 @@ func (m *Member) newest() (*logImage, cluster.Node) {
 		}
 	}
 	return &logImage{&pb.HardState{Term: &term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}, leader
+}
+
+// runningLog returns the newest log of the nodes that hold leases, if those are a majority of its voters.
+// They have all that is committed, so this member's own log is not needed, and may be of a history that a restore has undone.
+func (m *Member) runningLog() (best *logImage) {
+	var leased []uint64
+	for _, node := range m.cfg.Nodes {
+		if s := m.census.answers[node]; s != nil && s.Leased {
+			if leased = append(leased, raftID(node)); best == nil || compareLogs(s.log, best) > 0 {
+				best = s.log
+			}
+		}
+	}
+	if best == nil || forkOf(best.hard.GetTerm()) != forkOf(m.Term()) {
+		return nil
+	}
+	voters := best.voters()
+	if leased = slices.DeleteFunc(leased, func(id uint64) bool { return !slices.Contains(voters, id) }); 2*len(leased) <= len(voters) {
+		return nil
+	}
+	return best
 }
 
 func compareLogs(a, b *logImage) int {

@@ -207,6 +207,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		d.Outage = Stall{}
 	}
 	d.end(t.now, Arrived, "")
+	t.questionArrival(d, a)
 }
 
 // depart leaves a forwarding record, and fences the replicas, which stay as a standby unless the desktop is deleted.

@@ -97,6 +97,17 @@ func (t *txn) reviewRestarted() {
 	t.startNameSync()
 }
 
+// questionArrival is suspect for a desktop that was on its way from another site as the review began. It may have come and gone in entries that were lost.
+func (t *txn) questionArrival(d *Desktop, a *Attempt) {
+	r := t.Directory.Review
+	if a.Index > r.Round || r.Round == 0 || a.From.Node.Site() == t.Site {
+		return
+	}
+	if d.Unproven, d.Held = d.Epoch, t.Unconfirmed(); r.Old {
+		t.rewind(d)
+	}
+}
+
 // repeatFailover takes a new epoch for one that is under way, since a lost entry may have booted its own.
 func (t *txn) repeatFailover(d *Desktop) {
 	d.renew(t.Index)
@@ -235,6 +246,8 @@ func (t *txn) weigh(by cluster.Site, seen Sighting) bool {
 	switch {
 	case d.Attempt != nil && t.LostSites[d.Attempt.To.Site()]: // whose doubt has a question of its own
 	case d.Attempt != nil && (seen.Epoch > d.Attempt.Epoch || d.Unproven != 0 && seen.Epoch > d.Unproven && !here):
+		return false
+	case d.Attempt != nil && d.Presence == Away && same && here && seen.Epoch == d.Attempt.Epoch: // it did arrive, whatever restored replicas may say
 		return false
 	case t.rivals(by, seen):
 		return NoteTwin{seen}.apply(t) == nil

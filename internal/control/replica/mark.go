@@ -176,9 +176,10 @@ func (r *Replica) told(by cluster.Node, p store.Position) {
 }
 
 // outrunBy reports whether a peer, which answers only now, has writes that this writer would undo. Its position is then false.
-func (w *Writer) outrunBy(p store.Position) bool {
+// One that is unlisted may have been put back to a history that a restore of the site has undone, and that had a term of this name too.
+func (w *Writer) outrunBy(peer Peer, p store.Position) bool {
 	if p.Term == w.role.Term {
-		return p.Compare(w.position) > 0
+		return peer.Listed && p.Compare(w.position) > 0
 	}
 	return w.doubt != nil && w.doubt.began != 0 && w.doubt.refutedBy(p)
 }

@@ -168,7 +168,7 @@ func (l *peerConn) probed(p Probed) {
 	}
 	l.probe, l.heard = nil, l.now()
 	switch r := l.w.r; {
-	case l.w.outrunBy(p.Position):
+	case l.w.outrunBy(l.peer, p.Position):
 		r.cfg.Log.Error("this node's copy of the disk has lost writes that a peer has", "peer", l.peer.Member.Node)
 		r.damaged = true
 		r.Resign()

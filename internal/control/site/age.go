@@ -15,11 +15,19 @@ func (d *desktop) syncAge() {
 	if d.replica == nil || !d.replica.Usable() || d.replicaID != d.record.Spec.ID {
 		return
 	}
-	if term := d.replica.Stamp().Position.Term; !d.aged && (term.Epoch > d.record.Highest || term.Index > d.ledger.Index) {
+	if term := d.replica.Stamp().Position.Term; !d.aged && d.unreached(term) {
 		d.log.Error("the replica is newer than the ledger, which must have gone back", "epoch", term.Epoch)
 		d.ahead = term
 	}
 	if d.aged = true; d.ahead != (store.Term{}) && d.ledger.Guarded() {
 		d.proposeThen(ledger.Outdated{Name: d.name, ID: d.replicaID, Term: d.ahead}, func() { d.ahead = store.Term{} })
 	}
+}
+
+// unreached reports whether the ledger knows of no writer that had the term, or a later one.
+// A resident's highest epoch says too little once a review has lifted it.
+func (d *desktop) unreached(term store.Term) bool {
+	rec := d.record
+	latest := store.Term{Epoch: rec.Epoch, Index: max(rec.Term.Index, d.ledger.Nodes[rec.Host.Node].Joined)}
+	return term.Epoch > rec.Highest || term.Index > d.ledger.Index || rec.Presence == ledger.Resident && rec.Attempt == nil && term.Compare(latest) > 0
 }

@@ -106,6 +106,7 @@ func (e *task) assign() {
 	if len(others) > 0 && handoff.Quorum(rec.Replicas, others) {
 		answered = others
 	}
+	answered = f.withoutStrays(rec, answered)
 	room := func(m cluster.Member) int64 {
 		if m.Node == rec.Heir {
 			return math.MaxInt64
@@ -120,6 +121,17 @@ func (e *task) assign() {
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
 			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
 	}
+}
+
+// withoutStrays drops the unlisted replicas that are ahead of a quorum of listed ones. That has every acknowledged write,
+// and such a disk may have been put back to a history that a restore of its site has undone.
+func (f *failover) withoutStrays(rec *ledger.Desktop, answered []cluster.Member) []cluster.Member {
+	listed := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return !slices.Contains(rec.Replicas, m) })
+	if len(listed) < ledger.Replication-1 {
+		return answered
+	}
+	newest := f.positions[slices.MaxFunc(listed, func(a, b cluster.Member) int { return f.positions[a].Compare(f.positions[b]) })]
+	return slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return f.positions[m].Compare(newest) > 0 })
 }
 
 // readSpoiled reports whether a replica has been read, and shows that it has gone back.

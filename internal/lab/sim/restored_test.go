@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
@@ -278,5 +279,49 @@ func TestANonVoterGoesOnThroughAPowerCutOfTheVoters(t *testing.T) {
 		}
 		s.run(2 * soon)
 		require.Same(s, daemon, s.node("a/4").daemon)
+	})
+}
+
+func TestASiteThatIsRestoredToTheMiddleOfAnArrivalDefersToTheOthers(t *testing.T) {
+	play(t, func(s stage) {
+		s.command("a", ledger.SetPower{Name: s.d.name}) // so that the stale copy does not run
+		s.rest()
+		s.doubtful = true
+		s.atStep(handoff.Opened{}, "b")
+		backups := s.backups()
+		s.until("it has moved", 2*soon, func() bool { return s.d.record.Site == "b" })
+		s.d.move("c")
+		s.until("it has moved on", 2*soon, func() bool { return s.d.record.Site == "c" })
+		s.rest()
+		s.powerCut("b", func(n *node) { n.fs = backups[n] })
+		s.rest()
+		require.EqualValues(s, "c", s.record("b/1").Site)
+	})
+}
+
+// Tuesday's ledger and disk have higher terms than those that the site has gone on with since Monday's.
+func TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite(t *testing.T) {
+	playOn(t, withStandbys, 2**plays, func(s stage) {
+		monday := s.backsUp()
+		for range 1 + s.rand.IntN(3) {
+			s.reboots(func(*node) {})
+		}
+		s.keepsWriting(soon)
+		if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
+			s.checkpoints()
+		}
+		tuesday, deaf := s.backups(), lose[site.NameList](s)
+		clear(s.listings)
+		monday()
+		deaf.stop()
+		s.rest()
+		n := pick(s.world, s.runsOn("a", 0), s.node("a/3"))
+		s.stormy = true
+		s.d.running().doomed = true // since a replica that is ahead of the ledger has it take a new epoch
+		n.crashOnto(tuesday[n]).heal()
+		s.run(2 * soon)
+		s.rest()
+		s.reboots(func(*node) {})
+		s.d.remove()
 	})
 }

@@ -14,9 +14,11 @@ import (
 
 // backsUp returns a function that restores the desktop's site to now.
 func (s stage) backsUp() (restore func()) {
-	backups, disk := s.backups(), s.d.disk.clone()
+	backups, disk, record := s.backups(), s.d.disk.clone(), s.d.record
 	return func() {
-		s.reboots(func(n *node) { n.fs, s.d.disk, s.d.epoch, s.d.index = backups[n], disk.clone(), 0, 0 })
+		s.reboots(func(n *node) {
+			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = backups[n], disk.clone(), record, 0, 0
+		})
 	}
 }
 

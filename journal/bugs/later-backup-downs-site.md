@@ -1,0 +1,19 @@
+# One node from a backup that a restore had undone took its site down
+
+**Found by** a tester. The simulation then showed that it also lost acknowledged writes.
+
+**How it showed.** A site was restored from Monday's backup, and ran on. Later one node was put back from Tuesday's. No node had a quorum again, or the desktop booted from Tuesday's disk.
+
+**Cause.** A restored site uses its terms a second time, and four places took the highest for the latest.
+
+| Place | Fix |
+|---|---|
+| A census took the node's own log | It leaves that out if a majority of the voters hold leases |
+| A failover took its disk | An unlisted replica that is ahead of two listed ones is passed over, as if it had not answered, which the model allows |
+| The host took its own copy for damaged, since that peer was further in a term of the same name | Only a listed peer is believed in that |
+| The replica's fence refused the host for good, once a review had lifted the highest epoch | A replica that is ahead of its resident's own term is reported, so that the desktop takes a new epoch |
+
+**Cost.** The last reboots the desktop. A host that reboots with a write that neither peer has no longer gets its desktop back, and one that led the ledger drops the entries that no other had.
+Nothing tells the two histories apart if the whole site restarts as the node is put back, or a second replica is unlisted before that one has caught up. That is two faults, and the manual warns of it.
+
+**Test.** `TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite` in the simulation.
