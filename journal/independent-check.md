@@ -143,3 +143,6 @@ Someone who wrote none of the changes read each one.
 | Ended sessions share a place | It required [dropping input](bugs/newcomer-drops-left-input.md) | Stricter |
 | The gateway's and the session's rigs pass over labels, and the screen's rig closes unread sockets | These are new | As strict. Each has a test of its own |
 | CI's run on a real disk no longer names `FailedSync` | That test needs a build tag, so the name matched nothing | It still runs with the tagged tests |
+
+The changes up to 799a5ab were read too, and all are as strict. `roster expel` and `operator revoke` are now required to exit with 4 while a site is away, where they were required to say that all was done.
+The tests of a token's end and of a viewer's last key wait for a step that they had raced, and an unknown credential has an error of its own.

@@ -31,13 +31,14 @@ func (s *Shortfall) Outlasts(now time.Time, short bool, asker Asker) bool {
 // detourAfter outlasts a daemon's restart, and an election.
 const detourAfter = 15 * time.Second
 
-// A Detour times how long a drain's move has been unable to send, while its desktop has other sites to go to.
+// A Detour times how long a move has been unable to send.
 type Detour struct {
 	since time.Time
 	sent  int64
 }
 
-// Due takes each failure of a transfer, with the bytes that the move has sent in all. It reports whether the drain should try its next site.
+// Due takes each failure of a transfer, with the bytes that the move has sent in all. It reports whether to try another way:
+// a drain's next site, or another keeper than one that is out of reach.
 func (d *Detour) Due(now time.Time, sent int64) bool {
 	if d.since.IsZero() || sent > d.sent {
 		d.since, d.sent = now, sent

@@ -92,6 +92,7 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
 	case w.Copying() && d.now().Sub(d.asked.since) < catchUpWithin:
 	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
+		d.rebuffs.noteUnready(d.now())
 		decline(d.mayPause(d.inStep(), p.Pairs))
 	default:
 		attempt := ledger.Attempt{
@@ -105,17 +106,11 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 				decline(err)
 			}
 			if errors.Is(err, ledger.ErrFull) {
-				d.crowdedOut = d.now()
+				d.rebuffs.full = d.now()
 			}
 			d.reconcile()
 		})
 	}
-}
-
-// CrowdedOut reports whether this node has declined an attempt of the desktop for lack of memory since the given time.
-func (a *Agent) CrowdedOut(name string, since clock.Time) bool {
-	d := a.desktops[name]
-	return d != nil && d.crowdedOut > since
 }
 
 // Hindrance says what keeps this node from taking in a desktop's disk, if that is known.

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -55,7 +54,7 @@ type desktop struct {
 	checkpoints checkpoints
 	arrival     *arrival
 	asked       request
-	crowdedOut  clock.Time // when the ledger last had no room for an attempt
+	rebuffs     rebuffs
 
 	enlisted    bool // among the agent's lessees
 	proposing   bool // a command of propose is in flight, or has just been refused

@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
 // The world itself fails these scripts if the desktop stops for over 500 ms.
@@ -61,5 +62,21 @@ func TestAMoveWaitsForAnAilingReplicaThatIsOnlyKeepingItsLastProcess(t *testing.
 		s.runsOn("b/1", soon)
 		s.d.move("a/2")
 		require.Len(s, next[handoff.Prepared](s, from("a/2")).Replicas, ledger.Replication)
+	})
+}
+
+func TestAKeeperSaysThatItHasLongBeenUnreadyOnlyWhileItIs(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
+		unready := func() error { return s.node("b/1").daemon.agent.Unready(s.d.name, true) }
+		cut := lose[replica.Probe](s, to("b/3"))
+		s.d.move("b/1")
+		next[handoff.Decline](s)
+		s.run(5 * time.Second)
+		require.NoError(s, unready())
+		s.until("it says so", 10*time.Second, func() bool { return unready() != nil })
+		require.ErrorIs(s, unready(), ledger.ErrShortfall)
+		cut.stop()
+		s.until("it is ready", soon, func() bool { return unready() == nil })
+		s.runsOn("b/1", 2*soon)
 	})
 }

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -27,6 +28,11 @@ func (in *intake) mayCutOver(since cluster.Epoch) (err error) {
 			err = shortRefusal(short, state, in.Transport.Agreed(in.from))
 		} else if beginning {
 			err = in.Site.Agent.Steady()
+		}
+		if err == nil && in.hello.Pairs { // an older sender gives up by itself
+			if err = in.Site.Agent.Unready(in.name, true); errors.Is(err, ledger.ErrShortfall) {
+				err = shortRefusal(err, state, ledger.GuardedSince)
+			}
 		}
 	})
 	return err

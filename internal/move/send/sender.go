@@ -161,12 +161,13 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		return s.retries.Refresh(time.Now(), failure, sent)
 	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
-	if giveUp || g.roams && s.detour.Due(time.Now(), sent) { // if the ledger is busy, the move is tried again and ends later
+	stuck := s.detour.Due(time.Now(), sent)
+	if giveUp || g.roams && stuck { // if the ledger is busy, the move is tried again and ends later
 		s.log.Warn("a move has ended without arriving", "move", g.move, "reason", err)
 		_ = s.mover.cfg.Site.Apply(s.ctx, ledger.EndMove{Name: s.source.Record.Name, ID: g.move, Outcome: outcome, Reason: err.Error(), Report: s.report()})
 		return wait
 	}
-	if s.retries.Shuns() {
+	if s.retries.Shuns() || stuck && errors.Is(err, session.ErrOutOfReach) {
 		s.route.Shun()
 	} else {
 		s.route.Relent()

@@ -63,35 +63,55 @@ func (r *Route) Relent() { r.instead = "" }
 // Forget says that the keeper does not answer.
 func (r *Route) Forget() { r.keeper = "" }
 
+// ErrOutOfReach means that the site's other nodes answer, and name a keeper that does not.
+var ErrOutOfReach = errors.New("is out of reach")
+
 // Greet sends a session's first frame to the keeper, following redirects, and returns the open session and its answer.
-func Greet[Answer any](ctx context.Context, r *Route, flow *uplink.Flow, frame any) (s *Session, answer Answer, err error) {
-	for range mostGreetings {
-		var reply any
-		if s, reply, err = r.ask(ctx, flow, frame); err == nil {
-			if answer, ok := reply.(Answer); ok {
-				return s, answer, nil
+func Greet[Answer any](ctx context.Context, r *Route, flow *uplink.Flow, frame any) (open *Session, answer Answer, err error) {
+	err = r.seek(ctx, func(node cluster.Node) (cluster.Node, error) {
+		s, reply, err := r.ask(ctx, node, flow, frame)
+		if err == nil {
+			if a, ok := reply.(Answer); ok {
+				open, answer = s, a
+				return node, nil
 			}
 			if redirect, ok := reply.(protocol.Redirect); ok {
 				s.recycle()
-				r.keeper, err = redirect.Node, fmt.Errorf("site %s has not settled on a node for the desktop", r.site)
-				continue
+				return redirect.Node, errUnsettled
 			}
 			s.Close()
 		}
-		r.Forget()
-		err = protocol.Unexpected(reply, err)
-		if _, refused := errors.AsType[protocol.Refusal](err); refused || r.named != "" || ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, answer, err
+		return "", protocol.Unexpected(reply, err)
+	})
+	return open, answer, err
 }
 
-func (r *Route) ask(ctx context.Context, flow *uplink.Flow, frame any) (*Session, any, error) {
-	keeper, err := r.Keeper()
-	if err != nil {
-		return nil, nil, err
+var errUnsettled = errors.New("has not settled on a node for the desktop")
+
+// seek greets nodes until one is the keeper. Any other names the keeper with errUnsettled, or fails.
+func (r *Route) seek(ctx context.Context, greet func(cluster.Node) (keeper cluster.Node, err error)) (err error) {
+	silent := map[cluster.Node]error{}
+	for range mostGreetings {
+		var node cluster.Node
+		if node, err = r.Keeper(); err != nil {
+			break
+		}
+		r.keeper, err = greet(node)
+		switch _, refused := errors.AsType[protocol.Refusal](err); {
+		case errors.Is(err, errUnsettled) && silent[r.keeper] != nil:
+			return fmt.Errorf("the standby's keeper %s %w: %w", r.keeper, ErrOutOfReach, silent[r.keeper])
+		case errors.Is(err, errUnsettled):
+			err = fmt.Errorf("site %s %w", r.site, err)
+		case err == nil, refused, r.named != "", ctx.Err() != nil:
+			return err
+		default:
+			silent[node] = err
+		}
 	}
+	return err
+}
+
+func (r *Route) ask(ctx context.Context, keeper cluster.Node, flow *uplink.Flow, frame any) (*Session, any, error) {
 	flow.Redirect(keeper)
 	stream, err := r.streams.get(ctx, keeper)
 	if err != nil {
