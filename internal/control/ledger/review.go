@@ -87,6 +87,24 @@ func (t *txn) suspect() {
 	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) { d.Unproven, d.Held = d.Sighting().Epoch, true })
 	r := &t.Directory.Review
 	r.Round, r.Vouched = max(t.Index, r.Round+1), false
+	for _, name := range t.matching(t.misplaced) {
+		r.miss(t.Desktop(name).Sighting())
+	}
+}
+
+// misplaced reports whether a record has a desktop at this site that is neither here nor coming. A name sync leaves that of one which the ledger has lost.
+func (s *State) misplaced(d *Desktop) bool {
+	_, claimed := s.Claims[d.Name]
+	return d.Presence == Away && d.Site == s.Site && !claimed && d.Attempt == nil && d.Recovery == nil && len(d.Replicas)+len(d.Tell) == 0
+}
+
+func (r *Review) miss(seen Sighting) {
+	if r.Missing == nil {
+		r.Missing = map[string]Sighting{}
+	}
+	if seen.Epoch > r.Missing[seen.Name].Epoch {
+		r.Missing[seen.Name] = seen
+	}
 }
 
 // reviewRestarted follows a restart of all the site's nodes. A desktop that is held is compared with an epoch from before its failover already.
@@ -280,10 +298,8 @@ func (t *txn) compare(seen Sighting) {
 		_ = Learn{seen}.apply(t) // refused for a desktop that is on its way, and so exists
 	case !awaited && seen.Epoch > known.Epoch:
 		t.lift()
-		if r.Missing == nil {
-			r.Missing = map[string]Sighting{}
-		}
-		r.Missing[seen.Name], r.Again = seen, r.Again || !missing
+		r.miss(seen)
+		r.Again = r.Again || !missing
 	}
 }
 
@@ -344,7 +360,7 @@ func (t *txn) reviewed() {
 
 // disown tells every site that a desktop which was last seen here is lost, so that it can be recovered from a standby, or its name used again.
 func (t *txn) disown(seen Sighting, cause string) {
-	if d := t.Desktop(seen.Name); d.Sighting().Epoch >= seen.Epoch {
+	if d := t.Desktop(seen.Name); d.Sighting().Epoch > seen.Epoch || d.Sighting().Epoch == seen.Epoch && !t.misplaced(d) {
 		return
 	}
 	seen.Site, seen.Epoch = Nowhere, seen.Epoch+epochLead

@@ -24,3 +24,20 @@ func TestADesktopThatArrivedInEntriesThatWereLostIsReportedThoughItsAttemptWasOp
 	}
 	require.Equal(t, Nowhere, f.Desktop("bob").Site)
 }
+
+func TestADesktopThatANameSyncInVersion2PlacedHereIsReportedAtTheUpgrade(t *testing.T) {
+	f, _ := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	for _, name := range []string{"forgotten", "left"} {
+		f.do(Learn{Sighting{Name: name, ID: "0", Site: "a", Epoch: 3}})
+	}
+	granted := f.nameOf(f.Site)
+	f.do(Create{Name: granted, Spec: specOf(granted)})
+	f.do(Register{Name: granted, ID: specOf(granted).ID, Site: "a"})
+	f.upgradeAll()
+	f.hear("b", Sighting{Name: "left", ID: "0", Site: "b", Epoch: 4})
+	f.answer("c", "d")
+	require.Equal(t, Nowhere, f.Desktop("forgotten").Site)
+	require.EqualValues(t, "b", f.Desktop("left").Site)
+	require.EqualValues(t, "a", f.Desktop(granted).Site)
+}

@@ -59,8 +59,8 @@ func (s *State) rivals(by cluster.Site, seen Sighting) bool {
 // undead reports whether a wary review has found that a resident which has run since was erased: here, in entries that were lost, or by the site that answers, which had ruled a twin out.
 func (s *State) undead(by cluster.Site, seen Sighting) bool {
 	d := s.Desktop(seen.Name)
-	erased := seen.Deleted && (seen.Site == s.Site || seen.Site == by && seen.Sole)
-	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && erased && seen.ID == d.Spec.ID && seen.Epoch >= d.Sighting().Epoch
+	erased := seen.Deleted && (seen.Site == s.Site && seen.Epoch >= d.Sighting().Epoch || seen.Site == by && seen.Sole)
+	return s.Directory.Review.Wary && d.Presence == Resident && d.Unproven == 0 && erased && seen.ID == d.Spec.ID
 }
 
 // NoteTwin records that the site of the sighting has, or had, a desktop with a resident's name.

@@ -131,6 +131,9 @@ func TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop(t *testing.T) {
 
 func TestADesktopThatASiteNewToTheLedgerHasErasedIsSetAside(t *testing.T) {
 	f, name := newReviewFixture(t)
+	for epoch := range cluster.Epoch(4) { // past that of the erasure
+		f.do(Reboot{Name: name, Epoch: epoch + 1})
+	}
 	f.do(AddSites{[]cluster.Site{"e"}})
 	f.hear("e", Sighting{Name: name, ID: specOf(name).ID, Site: "e", Epoch: 3, Deleted: true, Sole: true})
 	require.Equal(t, Deleted, f.Desktop(name).Presence)
