@@ -8,6 +8,7 @@
 
 **Fix.** A desktop whose attempt was open as the review began is questioned and held as it arrives.
 From a snapshot just before OPEN the verdict is STAYED, and a review that had already heard of the arrival would have left the desktop nowhere, unreported. That answer now waits for the verdict.
+Marking it as gone back whenever the ledger was known to be old set sound checkpoints aside after `site recover`, in 2 of 1,200 seeds. R8 and the review's own answers cover that case.
 
 **Cost.** After a power cut in a cutover, that desktop waits for the review like the others.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The name sync of version 2 recorded them as being at this very site. The review at the upgrade looked only for news that was later than its records.
 
-**Fix.** A review begins by counting as missing each desktop that its ledger places here, and that is neither here nor on its way. Unless another site knows better, it is reported as lost.
+**Fix.** A review begins by counting as missing each desktop that its ledger places here, and that is neither here nor on its way. Unless another site knows better, it is reported as lost. A first fix left out those with a standby here, which the tester showed to be as stuck.
 
 **Cost.** None.
 

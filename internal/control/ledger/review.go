@@ -95,7 +95,7 @@ func (t *txn) suspect() {
 // misplaced reports whether a record has a desktop at this site that is neither here nor coming. A name sync leaves that of one which the ledger has lost.
 func (s *State) misplaced(d *Desktop) bool {
 	_, claimed := s.Claims[d.Name]
-	return d.Presence == Away && d.Site == s.Site && !claimed && d.Attempt == nil && d.Recovery == nil && len(d.Replicas)+len(d.Tell) == 0
+	return d.Presence == Away && d.Site == s.Site && !claimed && d.Attempt == nil && d.Recovery == nil && len(d.Tell) == 0
 }
 
 func (r *Review) miss(seen Sighting) {
@@ -118,11 +118,8 @@ func (t *txn) reviewRestarted() {
 // questionArrival is suspect for a desktop that was on its way from another site as the review began. It may have come and gone in entries that were lost.
 func (t *txn) questionArrival(d *Desktop, a *Attempt) {
 	r := t.Directory.Review
-	if a.Index > r.Round || r.Round == 0 || a.From.Node.Site() == t.Site {
-		return
-	}
-	if d.Unproven, d.Held = d.Epoch, t.Unconfirmed(); r.Old {
-		t.rewind(d)
+	if r.Round != 0 && a.Index <= r.Round && a.From.Node.Site() != t.Site {
+		d.Unproven, d.Held = d.Epoch, t.Unconfirmed()
 	}
 }
 

@@ -28,7 +28,8 @@ func TestADesktopThatArrivedInEntriesThatWereLostIsReportedThoughItsAttemptWasOp
 func TestADesktopThatANameSyncInVersion2PlacedHereIsReportedAtTheUpgrade(t *testing.T) {
 	f, _ := newReviewFixture(t)
 	f.Version = GuardedSince - 1
-	for _, name := range []string{"forgotten", "left"} {
+	f.do(Keep{Sighting: Sighting{Name: "commuter", ID: "0", Site: "b", Epoch: 1}, Spec: Spec{ID: "0", MemoryBytes: 1}})
+	for _, name := range []string{"forgotten", "commuter", "left"} {
 		f.do(Learn{Sighting{Name: name, ID: "0", Site: "a", Epoch: 3}})
 	}
 	granted := f.nameOf(f.Site)
@@ -38,6 +39,18 @@ func TestADesktopThatANameSyncInVersion2PlacedHereIsReportedAtTheUpgrade(t *test
 	f.hear("b", Sighting{Name: "left", ID: "0", Site: "b", Epoch: 4})
 	f.answer("c", "d")
 	require.Equal(t, Nowhere, f.Desktop("forgotten").Site)
+	require.Equal(t, Nowhere, f.Desktop("commuter").Site)
+	require.NotEmpty(t, f.Desktop("commuter").Replicas)
 	require.EqualValues(t, "b", f.Desktop("left").Site)
 	require.EqualValues(t, "a", f.Desktop(granted).Site)
+}
+
+func TestAForcedLedgerAloneIsNoSetbackForADesktopThatIsArriving(t *testing.T) {
+	f := busyFixture(t)
+	f.Version = GuardedSince
+	f.do(Accept{Name: "bob", ID: "bob0", Attempt: Attempt{Epoch: 2, From: cluster.Member{Node: "b/1"}, To: "a/1", Replicas: f.Desktop("bob").Replicas}})
+	f.Restart(Restart{}, noon)
+	f.do(Close{Name: "bob", Epoch: 2, Moved: true})
+	require.True(t, f.Desktop("bob").Held)
+	require.Zero(t, f.Desktop("bob").Rewound)
 }
