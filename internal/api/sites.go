@@ -3,11 +3,15 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -60,9 +64,13 @@ func atSite[Request, Response any](ctx context.Context, s *server, site cluster.
 ) (Response, error) {
 	nodes := slices.Clone(s.Roster.Nodes(site))
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return race(ctx, nodes, hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
+	response, err := race(ctx, nodes, hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
 		return atNode(ctx, s, node, call, request)
 	})
+	if connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err) { // the site may be silent only from here
+		err = tryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))
+	}
+	return response, err
 }
 
 // listAt is atSite for a list of one site's things. A node that names its own site as unreachable has not answered.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -109,7 +110,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		found, err := loop.Await(ctx, s.Site.Real, func(done func(site.Located, error)) { s.Site.Agent.Vouch(name, id, done) })
 		switch {
 		case errors.Is(err, site.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
-			return unavailable("the sites that could know of desktop %s cannot be reached", name)
+			return tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
 		case err != nil && !errors.Is(err, site.ErrNotFound):
 			return err
 		case found.Standing == ledger.Welcome:

@@ -86,7 +86,7 @@ func newClient(r route, patience time.Duration) *Client {
 	c.DriftdeskServiceClient = apiv1.NewDriftdeskServiceClient(r, "https://driftdesk",
 		connect.WithReadMaxBytes(maxResponse),
 		connect.WithAcceptCompression("gzip", nil, nil), // or a disk's every reply would go through it
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}),
 	)
 	return c
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -57,6 +58,25 @@ func (v viewpoint) WatchSites(ctx context.Context, _ *apiv1.WatchSitesRequest, s
 	err := stream.Send(&apiv1.WatchSitesResponse{Node: string(v.name)})
 	<-ctx.Done()
 	return err
+}
+
+func (v viewpoint) WatchMove(_ context.Context, _ *apiv1.WatchMoveRequest, stream *connect.ServerStream[apiv1.WatchMoveResponse]) error {
+	if len(v.silent) > 0 {
+		err := connect.NewError(connect.CodeUnavailable, errors.New("the desktop's site is silent"))
+		err.Meta().Set(client.TryAnotherHeader, "1")
+		return err
+	}
+	return stream.Send(&apiv1.WatchMoveResponse{Move: &apiv1.Move{State: apiv1.MoveState_MOVE_STATE_ARRIVED}})
+}
+
+func TestAStreamGoesOnFromANodeThatCannotReachTheDesktop(t *testing.T) {
+	nodes := apitest.NewCluster(t)
+	nodes.Add("a/1", viewpoint{silent: []string{"b"}})
+	nodes.Add("b/1", viewpoint{})
+	api := client.New(nodes.Settings)
+	defer api.Close()
+	_, err := api.FollowMove(t.Context(), "alice", "", nil)
+	require.NoError(t, err)
 }
 
 func TestAConsoleGoesOnFromANodeWithoutAQuorum(t *testing.T) {

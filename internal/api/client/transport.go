@@ -245,6 +245,7 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 			if response.Header.Get(TryAnotherHeader) != "" {
 				r.transport.rankLast(address)
 			}
+			response.Header.Set(addressHeader, address)
 			response.Body = &blamedBody{response.Body, func(err error) error { return r.transport.blame(ctx, address, err) }}
 			return response, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,23 @@ func TestAClientGoesOnFromANodeWithoutAQuorum(t *testing.T) {
 	})
 	_, err := api.GetDesktop(w.soon(), show)
 	require.NoError(t, err)
+}
+
+func TestANodeThatCannotReachASiteSendsItsCallersOn(t *testing.T) {
+	w := onLoopback(t)
+	w.give("ann", "anns", north)
+	user, _ := w.issue("ann", desk)
+	w.hit(w.KillDaemon, w.Nodes(north)...)
+	anns, admins := client.New(user.through(desk).client, client.WithPatience(0)), client.New(w.on(desk).through(desk).client, client.WithPatience(0))
+	defer anns.Close()
+	defer admins.Close()
+	_, forSite := admins.GetRevision(w.soon(), client.Subject(&apiv1.SetUplinkRequest{Site: string(north)}))
+	_, forDesktop := anns.GetDesktop(w.soon(), &apiv1.GetDesktopRequest{Name: "anns"})
+	for _, err := range []error{forSite, forDesktop} {
+		var answer *connect.Error
+		require.ErrorAs(t, err, &answer)
+		assert.NotEmpty(t, answer.Meta().Get(client.TryAnotherHeader), err)
+	}
 }
 
 func TestAnEventThatNeedsNoQuorumOutlivesItsDaemon(t *testing.T) {
