@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,7 @@ import (
 type witness struct {
 	incarnation cluster.Incarnation
 	intact      bool
+	attested    atomic.Bool
 
 	lock  *os.File
 	place string // this boot and this folder, with its time of birth, since a new folder often gets an old one's inode
@@ -81,15 +83,24 @@ func (w *witness) text() []byte { return fmt.Appendf(nil, "%d %s\n", w.incarnati
 
 // attest lets a later daemon go on in this incarnation.
 func (w *witness) attest(fs vfs.FS) error {
-	if w.intact {
-		return nil
-	}
-	for _, path := range w.paths {
-		if err := vfs.WriteFile(fs, path, w.text()); err != nil {
-			return err
+	if !w.intact {
+		for _, path := range w.paths {
+			if err := vfs.WriteFile(fs, path, w.text()); err != nil {
+				return err
+			}
 		}
 	}
+	w.attested.Store(true)
 	return nil
+}
+
+// renew attests again if the run folder has been emptied, once the node is idle.
+// A later daemon could not find a guest from before then, and only in a new incarnation would it wait for that one's lease to end.
+func (w *witness) renew(idle func() bool) error {
+	if _, err := os.Stat(w.paths[1]); !errors.Is(err, os.ErrNotExist) || !w.attested.Load() || !idle() {
+		return nil
+	}
+	return vfs.WriteFile(vfs.OS, w.paths[1], w.text())
 }
 
 // retract gives the next daemon a new incarnation.

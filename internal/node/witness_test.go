@@ -93,3 +93,13 @@ func TestADaemonNoticesThatItsFolderIsReplaced(t *testing.T) {
 	require.NoError(t, os.Mkdir(data, 0o700))
 	require.ErrorIs(t, w.check(), errFolderReplaced)
 }
+
+func TestAWitnessComesBackToAnEmptiedRunFolderOnlyOnceTheNodeIsIdle(t *testing.T) {
+	for _, idle := range []bool{false, true} {
+		data, run := t.TempDir(), t.TempDir()
+		w := start(t, data, run, true)
+		require.NoError(t, os.Remove(filepath.Join(run, "witness")))
+		require.NoError(t, w.renew(func() bool { return idle }))
+		require.Equal(t, idle, start(t, data, run, false).intact)
+	}
+}

@@ -105,3 +105,21 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	}
 	w.whole()
 }
+
+func TestADesktopThatCameAfterARunFolderWasEmptiedOutlivesItsDaemon(t *testing.T) {
+	w := twoSites(t)
+	witness := filepath.Join(w.nodes[desk].RunDir, "witness")
+	w.eventually(func(c *assert.CollectT) { assert.FileExists(c, witness) })
+	before := w.read(witness)
+	for _, name := range []string{"marks", "witness"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(w.nodes[desk].RunDir, name)))
+	}
+	w.eventually(func(c *assert.CollectT) { assert.FileExists(c, witness) })
+	d := w.idle("alice")
+	w.must("move", d.name, string(desk))
+	w.hit(w.KillDaemon, desk)()
+	w.eventually(func(c *assert.CollectT) { assert.Contains(c, w.log(desk), "adopted=1") })
+	w.whole()
+	require.Equal(t, before, w.read(witness))
+	require.Regexp(t, "alice +running +west +"+string(desk), w.must("desktop", "list"))
+}
