@@ -126,6 +126,12 @@ func (f *forecast) nearlyFits() bool {
 	return f.Loaded && f.Link.Rate > 0 && f.Path.MinRTT+fixedWork < readyBudget && fixedWork+f.queue()+sprint <= readyBudget
 }
 
+// Probes reports whether a round that has no pages should send an empty step. Its round trip leaves no room
+// for a pause, and the stream measures that only by what it carries.
+func (f *forecast) Probes() bool {
+	return f.Pages == 0 && f.Loaded && f.Link.Rate > 0 && f.Path.MinRTT+f.queue()+fixedWork >= readyBudget
+}
+
 // bar returns what a lull may add to the freeze. It rises quickly to what a busy link adds, and
 // then slowly, which outlasts most overloads and yet lets a move with no lulls go ahead.
 func bar(waited time.Duration) time.Duration {

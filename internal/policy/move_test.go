@@ -158,3 +158,18 @@ func TestAMoveThatStopsConvergingAfterADeclinedAttemptIsRefused(t *testing.T) {
 	}
 	require.ErrorContains(t, refusal, "does not converge")
 }
+
+func TestAnIdleMoveMeasuresALongRoundTripAgain(t *testing.T) {
+	const short, long = 40 * time.Millisecond, 700 * time.Millisecond
+	probes := func(bytes int64, least, trip time.Duration) bool {
+		var m Move
+		o := outlookOf(bytes, least)
+		o.Path.RTT = trip
+		m.Observe(o)
+		return m.Probes()
+	}
+	require.True(t, probes(0, short, long))
+	require.True(t, probes(0, long, long), "the stream has known no other")
+	require.False(t, probes(0, short, 2*short), "its sprints will measure it")
+	require.False(t, probes(mib, short, long), "its pages will")
+}

@@ -184,9 +184,9 @@ func (m *migration) round() error {
 	if err := t.sendRound(ctx, policy.Round{Short: m.policy.Short()}); err != nil {
 		return err
 	}
-	if !t.loading && t.nearEnd() {
-		t.loading = true
-		if err := t.session.Send(func(seq uint64) []byte { return protocol.Frames.Frame(protocol.Step{Seq: seq, Load: true}) }); err != nil {
+	if load := !t.loading && t.nearEnd(); load || m.policy.Probes() {
+		t.loading = t.loading || load
+		if err := t.session.Send(func(seq uint64) []byte { return protocol.Frames.Frame(protocol.Step{Seq: seq, Load: load}) }); err != nil {
 			return err
 		}
 	}
