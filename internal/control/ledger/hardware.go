@@ -49,7 +49,7 @@ func (s Spec) Equal(other Spec) bool { return reflect.DeepEqual(s, other) }
 func (t *txn) respecify(d *Desktop, spec Spec, seen Sighting) error {
 	if was := d.Spec; t.Version >= (SetHardware{}).needs() && was.MemoryBytes > 0 && !was.Equal(spec) {
 		if seen.Epoch < d.Epoch {
-			return ErrStale
+			return t.errKnowsLater(d)
 		}
 		t.fenceKeeper(d)
 	}

@@ -89,7 +89,7 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 		return "", err
 	}
 	if d.Presence != Away || d.Spec.ID != c.ID || c.Epoch < d.Purged || t.Orphaned(d) {
-		return "", ErrStale
+		return "", t.errKnowsLater(d)
 	}
 	if err := t.respecify(d, c.Spec, c.Sighting); err != nil {
 		return "", err
@@ -97,6 +97,19 @@ func (c Keep) change(t *txn, d *Desktop) (cluster.Node, error) {
 	t.feed(d, c.Epoch)
 	d.Worth, d.Valued, d.Overhead = c.Worth, t.now, t.overhead(d.Spec)
 	return t.rekeep(d, c.On, d.memory(), t.storing(d.Spec, c.Bytes))
+}
+
+// errKnowsLater says what keeps the site from taking a copy of a desktop from a host that may be stale.
+func (s *State) errKnowsLater(d *Desktop) error {
+	known := fmt.Sprintf("at site %s", d.Site)
+	switch {
+	case d.Presence == Deleted:
+		known = "as erased"
+	case s.Orphaned(d):
+		known = "as lost"
+	}
+	return fmt.Errorf("the copy was %w: site %s knows of desktop %s %s in epoch %d, so its host may have a stale twin, or a ledger that was restored",
+		ErrStale, s.Site, d.Name, known, max(d.Epoch, d.Purged))
 }
 
 // Discard gives up a standby, to make room for others.

@@ -137,3 +137,34 @@ func TestADiscardErasesNoDiskThatIsSetAside(t *testing.T) {
 		assert.Regexp(c, "alice +discarded", w.on(desk).run("desktop", "recover", "alice", "--discard", "--yes").stdout)
 	})
 }
+
+// The desktop boots before the standby's site answers, and that answer raises its sighting within the epoch.
+func TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby(t *testing.T) {
+	w := onLoopback(t)
+	d := w.idle(newName())
+	alice := d.open(baseImage(baseKey))
+	copyAhead := func() {
+		alice.scribble()
+		written := time.Now()
+		w.must("prepare", d.name, string(south))
+		alice.checkpointed(south, written)
+	}
+	copyAhead()
+	w.whole()
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, w.Snapshot(node))
+	}
+	w.must("desktop", "stop", d.name)
+	w.must("desktop", "set", d.name, "--memory", "24MiB")
+	w.must("desktop", "start", d.name)
+	alice = d.open(alice.want)
+	copyAhead()
+
+	comeBack := w.hit(w.KillDaemon, w.Nodes(south)...)
+	w.hit(w.Rollback, w.Nodes(north)...)()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("desktop", "list", "--site", "north", "--retry-for", "0s").stdout, "running")
+	})
+	comeBack()
+	w.must("move", d.name, string(south))
+}
