@@ -6,19 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
-	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 )
 
@@ -41,10 +38,8 @@ as a power cut would have left it. Memory is not exported.`,
 		if format != "raw" && format != "qcow2" {
 			return exitf(exitUsage, "--format is raw or qcow2, not %q", format)
 		}
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fmt.Errorf("%s already exists", path))
-		}
-		if err := export(cmd.Context(), api.Near(cmd.Context(), name), name, path, format); err != nil {
+		err := createWhole(path, func(f *os.File) error { return export(cmd.Context(), api.Near(cmd.Context(), name), name, f, format) })
+		if err != nil {
 			return err
 		}
 		show.Line(cmd.OutOrStdout(), "%s is exported to %s as %s", name, path, format)
@@ -52,16 +47,9 @@ as a power cut would have left it. Memory is not exported.`,
 	})
 }
 
-// export gives the file its name only once it is whole and durable.
-func export(ctx context.Context, api *client.Client, desktop, path, format string) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".part-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	defer f.Close()
+func export(ctx context.Context, api *client.Client, desktop string, f *os.File, format string) error {
 	var packed *qcow2.Writer
-	err = api.Export(ctx, desktop, func(size int64) (io.WriterAt, error) {
+	err := api.Export(ctx, desktop, func(size int64) (io.WriterAt, error) {
 		if err := f.Truncate(0); err != nil || format == "raw" {
 			return f, cmp.Or(err, f.Truncate(size))
 		}
@@ -70,27 +58,6 @@ func export(ctx context.Context, api *client.Client, desktop, path, format strin
 	})
 	if err == nil && packed != nil {
 		err = packed.Finish()
-	}
-	if err != nil {
-		return err
-	}
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	if err := publish(f.Name(), path); err != nil {
-		return err
-	}
-	return vfs.OS.SyncDir(filepath.Dir(path))
-}
-
-// publish gives a file a name that nothing has. A file system that cannot rename so, such as NFS, can link.
-func publish(draft, path string) error {
-	err := unix.Renameat2(unix.AT_FDCWD, draft, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
-	if errors.Is(err, unix.EINVAL) {
-		err = os.Link(draft, path)
-	}
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists: it appeared during the export, and is untouched", path)
 	}
 	return err
 }

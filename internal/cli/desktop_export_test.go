@@ -1,12 +1,32 @@
 package cli
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestAnExportHasItsNameOnlyOnceItIsWhole(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "disk.raw")
+	fill := func(failure error) func(*os.File) error {
+		return func(f *os.File) error {
+			_, err := f.WriteString("disk")
+			require.NoFileExists(t, path, "which is what a kill would leave")
+			return errors.Join(err, failure)
+		}
+	}
+	require.ErrorIs(t, createWhole(path, fill(io.ErrUnexpectedEOF)), io.ErrUnexpectedEOF)
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+	require.NoError(t, createWhole(path, fill(nil)))
+	require.FileExists(t, path)
+}
 
 func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "disk.raw")

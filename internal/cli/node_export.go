@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -39,13 +38,13 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 				defer disk.Close()
 				export.Image = disk
 			}
-			f, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			var got node.Exported
+			err := createWhole(args[1], func(f *os.File) (err error) {
+				got, err = export.To(cmd.Context(), f)
+				return err
+			})
 			if err != nil {
 				return err
-			}
-			got, err := export.To(cmd.Context(), f)
-			if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-				return errors.Join(err, os.Remove(args[1]))
 			}
 			out := cmd.OutOrStdout()
 			show.Line(out, "the disk is saved to %s", args[1])
