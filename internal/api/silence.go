@@ -65,6 +65,12 @@ func (s *server) probe(ctx context.Context, nodes []cluster.Node) (found silence
 	return found
 }
 
+// ofQuorum leaves out the stopped nodes that have no vote, since a ledger is neither held up by them nor recovered without them.
+func (s silence) ofQuorum(votes func(cluster.Node) bool) silence {
+	s.stopped = slices.DeleteFunc(slices.Clone(s.stopped), func(n cluster.Node) bool { return !votes(n) })
+	return s
+}
+
 // advice says what to do about nodes that are waited for. recovery says how to go on without them, and begins with "to".
 func (s silence) advice(awaited []cluster.Node, recovery string) string {
 	among := func(nodes []cluster.Node) []cluster.Node {

@@ -47,7 +47,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	case len(awaited) > 0:
 		alarm("%s has restarted, and its ledger waits to hear from %s; %s", s.self, enumerate(awaited), silent.advice(awaited, goOn))
 	default:
-		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.advice(s.Roster.Nodes(s.self.Site()), goOn))
+		alarm("%s is not in touch with a majority of its site, so these figures may be old; %s", s.self, silent.ofQuorum(agent.Votes).advice(s.Roster.Nodes(s.self.Site()), goOn))
 	}
 	if err := agent.DiskError(); err != nil {
 		alarm("%s cannot write to its disk: %v", s.self, err)
@@ -70,9 +70,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}
 	}
-	if owed := slices.Sorted(maps.Keys(state.Revoked.Owed)); len(owed) > 0 {
-		alarm("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(owed))
-	}
+	status.Alarms = append(status.Alarms, owedAlarms(state)...)
 	if waited := agent.SyncingNames() > stuckAfter; waited && agent.ReviewAwaitsNode() {
 		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
 	} else if waited && state.Unconfirmed() {
@@ -90,7 +88,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			troubles.add(trouble, d.Name)
 		}
 		if state.Orphaned(d) {
-			troubles.add("desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'", d.Name)
+			troubles.add(orphanAwaits(state, d), d.Name)
 		}
 		if time.Since(d.Doubted) < rebootsWithin { // also if it has left since
 			troubles.add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
@@ -120,11 +118,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			status.UnreachableDesktops++
 		}
 		if d.Rotten() {
-			advice := fmt.Sprintf("to give that block up, run 'driftdesk site recover %s'", state.Site)
-			if away := silentAmong(state, d.Replicas); len(away) > 0 {
-				advice = silent.advice(away, advice)
-			}
-			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", advice), d.Name)
+			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", rotAdvice(state, d, silent)), d.Name)
 		}
 		if cause := d.HeldUp(); cause != "" {
 			troubles.add("disk requests wait for "+cause, d.Name)
@@ -158,6 +152,25 @@ func rebootedLately(d *ledger.Desktop) bool {
 
 func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
+}
+
+// owedAlarms names the sites that have yet to hear of an end of someone's access.
+func owedAlarms(state *ledger.State) (alarms []string) {
+	var revoked, reassigned []cluster.Site
+	for _, site := range slices.Sorted(maps.Keys(state.Revoked.Owed)) {
+		if slices.ContainsFunc(state.Revoked.Owed[site], func(r ledger.Revocation) bool { return r.Handover.Name == "" }) {
+			revoked = append(revoked, site)
+		} else {
+			reassigned = append(reassigned, site)
+		}
+	}
+	if len(revoked) > 0 {
+		alarms = append(alarms, fmt.Sprintf("revoked tokens may still open desktops at %s, which this site has not yet been able to tell", enumerate(revoked)))
+	}
+	if len(reassigned) > 0 {
+		alarms = append(alarms, fmt.Sprintf("a desktop's change of user has not yet reached %s, so losing this site could undo it", enumerate(reassigned)))
+	}
+	return alarms
 }
 
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
@@ -210,7 +223,13 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	case !d.Recovering():
 		return ""
 	case state.Diskless(d):
-		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, run 'driftdesk site recover %s', and then 'driftdesk desktop recover')", state.Site)
+		return fmt.Sprintf("every replica of the disk was on a node that has been declared lost (to boot from a checkpoint, %srun 'driftdesk site recover %s', and then 'driftdesk desktop recover')",
+			beforeDisowning(state), state.Site)
+	}
+	up := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
+	if slices.Sort(up); len(up) > 0 && state.MaySalvage(d, up) {
+		return fmt.Sprintf("a failover may take the best disk that is left, and waits until the replicas on %s have been read "+
+			"(see those nodes' logs; to go on without one that cannot read its own, stop its daemon first)", enumerate(up))
 	}
 	cause := "no replicas that can be read are sure to hold every acknowledged write"
 	advice := fmt.Sprintf("to boot from the best disk that is left, run 'driftdesk site recover %s'", state.Site)
@@ -221,6 +240,38 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		cause, advice = "it needs the disk of "+enumerate(away), silent.advice(away, advice)
 	}
 	return fmt.Sprintf("a failover is stuck because %s (%s)", cause, advice)
+}
+
+// beforeDisowning says what must happen, if anything, before a desktop that has no replica can be reported as lost.
+func beforeDisowning(state *ledger.State) string {
+	switch {
+	case !state.Guarded():
+		return "upgrade every node of this site, "
+	case state.Directory.Review.Round != 0:
+		return fmt.Sprintf("wait until this site has heard from %s, ", enumerate(state.Directory.Awaited))
+	}
+	return ""
+}
+
+func orphanAwaits(state *ledger.State, d *ledger.Desktop) string {
+	if d.Recovery != nil {
+		return fmt.Sprintf("lost desktops are %s as soon as site %s agrees, which takes an answer from every site", either(d.Recovery.Discard, "discarded", "recovered"), state.Registrar(d.Name))
+	}
+	return "desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'"
+}
+
+func rotAdvice(state *ledger.State, d *ledger.Desktop, silent silence) string {
+	switch {
+	case d.Recovering():
+		return "the desktop's failover must end first"
+	case d.Forfeited:
+		return "it has been given up, and is replaced once its host can write to a second replica"
+	}
+	advice := fmt.Sprintf("to give that block up, run 'driftdesk site recover %s'", state.Site)
+	if away := silentAmong(state, d.Replicas); len(away) > 0 {
+		return silent.advice(away, advice)
+	}
+	return advice
 }
 
 // silentAmong returns the members' nodes that are not up and may yet be, sorted.

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// stuckFailover returns a site whose nodes all have the health, and a desktop that waits for a host there.
+func stuckFailover(health ledger.Health) (*ledger.State, *ledger.Desktop) {
+	state, d := ledger.NewState("a"), resident()
+	state.Version, d.Host, d.Epoch = ledger.GuardedSince, cluster.Member{}, 2
+	for _, m := range d.Replicas {
+		state.Nodes[m.Node] = ledger.Node{Health: health}
+	}
+	return state, d
+}
+
+func TestAnAlarmAdvisesNoRecoveryThatHasBeenOrdered(t *testing.T) {
+	state, d := stuckFailover(ledger.Up)
+	state.Nodes["a/3"] = ledger.Node{Health: ledger.Gone}
+	silent := silence{stopped: []cluster.Node{"a/2", "a/3"}}
+	require.Contains(t, stuckOn(state, d, silent), "site recover")
+	d.Leave = ledger.Leave{Epoch: d.Epoch, Without: []cluster.Node{"a/3"}}
+	require.NotContains(t, stuckOn(state, d, silent), "site recover")
+	state.Nodes["a/2"] = ledger.Node{Health: ledger.Gone}
+	require.Contains(t, stuckOn(state, d, silent), "site recover", "which the first order did not allow for")
+
+	require.NotContains(t, rotAdvice(state, d, silent), "site recover", "which gives up no block in a failover")
+	d.Host = one
+	require.Contains(t, rotAdvice(state, d, silent), "site recover")
+	d.Forfeited = true
+	require.NotContains(t, rotAdvice(state, d, silent), "site recover")
+
+	require.Contains(t, orphanAwaits(state, d), "desktop recover")
+	d.Recovery = new(ledger.Recovery)
+	require.NotContains(t, orphanAwaits(state, d), "desktop recover")
+}
+
+func TestAnAlarmSaysWhatMustComeBeforeARecovery(t *testing.T) {
+	state, d := stuckFailover(ledger.Lost)
+	require.Contains(t, stuckOn(state, d, silence{}), "checkpoint, run 'driftdesk site recover a'")
+	state.Directory.Review.Round, state.Directory.Awaited = 1, []cluster.Site{"b"}
+	require.Contains(t, stuckOn(state, d, silence{}), "wait until this site has heard from b, run")
+	state.Version--
+	require.Contains(t, stuckOn(state, d, silence{}), "upgrade every node of this site, run")
+}
+
+func TestAStoppedNodeThatHasNoVoteIsNoReasonToRecover(t *testing.T) {
+	nodes, votes := []cluster.Node{"a/3", "a/4"}, func(n cluster.Node) bool { return n != "a/4" }
+	require.NotContains(t, silence{stopped: nodes[1:]}.ofQuorum(votes).advice(nodes, "to recover"), "to recover")
+	require.Contains(t, silence{stopped: nodes}.ofQuorum(votes).advice(nodes, "to recover"), "no daemon runs on a/3:")
+}
+
+func TestAChangeOfUserThatIsOwedIsNoRevokedToken(t *testing.T) {
+	state := ledger.NewState("a")
+	handover := ledger.Revocation{Handover: ledger.Handover{Name: "d"}}
+	state.Revoked.Owed = map[cluster.Site][]ledger.Revocation{"b": {handover, {User: "lee"}}, "c": {handover}}
+	alarms := owedAlarms(state)
+	require.Len(t, alarms, 2)
+	require.Contains(t, alarms[0], "revoked tokens may still open desktops at b,")
+	require.Contains(t, alarms[1], "change of user has not yet reached c,")
+}
