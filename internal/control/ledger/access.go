@@ -116,16 +116,20 @@ type SetUser struct {
 func (c SetUser) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if d.User != c.User {
-			t.handOver(d, c.User)
-			d.Access = Access{User: c.User, Pin: d.Pin}
-			d.endUsersMove(t.now, "the desktop was taken from its user")
+			t.changeUser(d, c.User)
+			t.handOver(d)
 		}
 		if t.Guarded() {
-			d.Unasked = c.Unasked
+			d.Unasked, d.UserUnproven = c.Unasked, 0
 		}
 		t.listAll(d, c.Tokens)
 		return nil
 	})
+}
+
+func (t *txn) changeUser(d *Desktop, user string) {
+	d.Access = Access{User: user, Pin: d.Pin}
+	d.endUsersMove(t.now, "the desktop was taken from its user")
 }
 
 func (t *txn) listAll(d *Desktop, tokens []Token) {

@@ -192,7 +192,7 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 				d.Joining = m.Node // it has part of the disk already
 			}
 		}
-		d.Replicas, d.History = a.Replicas, a.History.clone()
+		d.Replicas, d.History, d.UserUnproven = a.Replicas, a.History.clone(), 0
 		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
 		d.spread(from)
 		d.dropTwin(t.Site)

@@ -148,8 +148,11 @@ type Desktop struct {
 	// Recovery waits for the name's registrar. It is replaced, never changed.
 	Recovery *Recovery `cbor:",omitempty"`
 
-	// HandedOver is the latest change of user that a standby's site has been told of.
+	// HandedOver is the latest change of user that this site has made or been told of.
 	HandedOver Revocation `cbor:",omitzero"`
+
+	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
+	UserUnproven cluster.Epoch `cbor:",omitempty"`
 
 	Departed Departed `cbor:",omitzero"` // replaced, never changed
 

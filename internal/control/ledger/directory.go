@@ -20,6 +20,8 @@ type Sighting struct {
 	Sole     bool `cbor:",omitempty"` // as in a Desktop
 	Standby  bool `cbor:",omitempty"` // in an answer to a review: the site that answers has had a copy
 	Setbacks
+
+	HandedOver Revocation `cbor:",omitzero"` // in a roll or a notice
 }
 
 // Sighting returns the latest that the record knows of.
@@ -29,6 +31,13 @@ func (d *Desktop) Sighting() Sighting {
 	if d.Held { // it may be a stale twin that was deleted
 		seen.Trashed = 0
 	}
+	return seen
+}
+
+// News is Sighting with the latest handover.
+func (d *Desktop) News() Sighting {
+	seen := d.Sighting()
+	seen.HandedOver = d.HandedOver
 	return seen
 }
 
@@ -81,7 +90,10 @@ func (d *Desktop) learn(s Sighting) error {
 		return ErrBusy
 	}
 	if s.Deleted || s.ID != d.Spec.ID {
-		d.become(Spec{ID: s.ID})
+		early := d.HandedOver
+		if d.become(Spec{ID: s.ID}); !s.Deleted && early.Handover.ID == s.ID {
+			d.HandedOver = early
+		}
 	}
 	d.Presence, d.Site, d.Epoch, d.Highest = Away, s.Site, s.Epoch, max(d.Highest, s.Epoch)
 	if d.merge(s.Setbacks); s.Deleted {

@@ -75,6 +75,8 @@ type Grant struct {
 	Name, ID string
 	Epoch    cluster.Epoch
 	By       cluster.Site
+
+	HandedOver Revocation `cbor:",omitzero"` // the latest that the registrar knows of, for a recovery
 }
 
 func (c Grant) apply(t *txn) error {

@@ -31,11 +31,13 @@ type Checkpoint struct {
 	// Acknowledged is how far its writes were, if that is known. Resumptions are those of the desktop until then.
 	Acknowledged Reach       `cbor:",omitzero"`
 	Resumptions  Resumptions `cbor:",omitempty"`
+
+	HandedOver Revocation `cbor:",omitzero"` // the latest that its site knew of
 }
 
 // Checkpoint describes a resident whose overlay had the root at the given time.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
-	return Checkpoint{root, d.Sighting().Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions}
+	return Checkpoint{root, d.Sighting().Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions, d.HandedOver}
 }
 
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
@@ -171,7 +173,7 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	}
 	was := r.Checkpoint
 	d.Highest = max(d.Highest, epoch-1)
-	d.History = History{Commute: was.Commute, Access: d.access(was), Setbacks: d.Setbacks}.clone()
+	d.History = History{Commute: was.Commute, Access: d.RecoveredAccess(was), Setbacks: d.Setbacks}.clone()
 	if d.merge(Setbacks{Rewound: was.Rewound}); t.Guarded() {
 		d.Resumptions = was.Resumptions
 	}

@@ -152,7 +152,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 		return d.Name > after && d.Presence != Unknown && (all || slices.Contains(s.Registrars(d.Name), site))
 	}) {
 		d := s.Desktops[name]
-		seen := d.Sighting()
+		seen := d.News()
 		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former) > 0; d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}
@@ -189,6 +189,11 @@ func (c Enrol) apply(t *txn) error {
 	}
 	if err := take(c); err != nil {
 		return err
+	}
+	for _, seen := range c.Roll {
+		if t.missedHandover(seen) {
+			t.noteHandover(seen.HandedOver)
+		}
 	}
 	if c.Last {
 		t.heard(c.Site)

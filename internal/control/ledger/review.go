@@ -84,7 +84,12 @@ func (t *txn) distrust() {
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
 func (t *txn) suspect() {
-	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) { d.Unproven, d.Held = d.Sighting().Epoch, true })
+	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) {
+		if d.Unproven == 0 && d.UserUnproven == 0 {
+			d.UserUnproven = d.Sighting().Epoch
+		}
+		d.Unproven, d.Held = d.Sighting().Epoch, true
+	})
 	r := &t.Directory.Review
 	r.Round, r.Vouched = max(t.Index, r.Round+1), false
 	for _, name := range t.matching(t.misplaced) {
@@ -119,7 +124,7 @@ func (t *txn) reviewRestarted() {
 func (t *txn) questionArrival(d *Desktop, a *Attempt) {
 	r := t.Directory.Review
 	if r.Round != 0 && a.Index <= r.Round && a.From.Node.Site() != t.Site {
-		d.Unproven, d.Held = d.Epoch, t.Unconfirmed()
+		d.Unproven, d.UserUnproven, d.Held = d.Epoch, d.Epoch, t.Unconfirmed()
 	}
 }
 
@@ -220,12 +225,12 @@ func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 	if _, missing := s.Directory.Review.Missing[seen.Name]; missing || d.Unproven != 0 && seen.Epoch > d.Unproven || s.rivals(by, seen) || s.undead(by, seen) || s.forgotStandby(by, seen) {
 		return true
 	}
-	return seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
+	return s.forgotHandover(seen) || s.missedHandover(seen) || seen.Epoch > d.Epoch && (d.Presence != Unknown || seen.Site == s.Site || slices.Contains(s.Registrars(seen.Name), s.Site))
 }
 
 func (t *txn) weighAll(c Enrol) (err error) {
 	for _, seen := range c.Roll {
-		if !t.weigh(c.Site, seen) {
+		if !t.weigh(c.Site, seen) || t.forgotHandover(seen) && !t.recallHandover(seen.HandedOver) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		} else if t.forgotStandby(c.Site, seen) {
 			t.recallStandby(c.Site, seen.Name)
@@ -348,7 +353,10 @@ func (t *txn) reviewed() {
 	} else if len(dir.Awaited) == 0 {
 		missing := r.Missing
 		*r = Review{}
-		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 }, func(d *Desktop) { d.Unproven, d.Held = 0, false })
+		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 || d.UserUnproven != 0 }, func(d *Desktop) {
+			d.Unproven, d.Held = 0, false
+			t.settleUser(d)
+		})
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
 			t.disown(missing[name], "it was at this site in entries that the ledger has lost")
 		}

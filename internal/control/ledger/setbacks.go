@@ -76,43 +76,13 @@ func (d *Desktop) WritableBy(nodes []cluster.Node) bool {
 	return d.Presence == Resident && len(slices.DeleteFunc(NodesOf(d.Replicas), func(n cluster.Node) bool { return !slices.Contains(nodes, n) })) >= 2
 }
 
-// A Handover says that a desktop was taken from its user, and given to User or to nobody.
-type Handover struct {
-	Name, ID string
-	Epoch    cluster.Epoch
-	User     string `cbor:",omitempty"`
-}
-
-// handOver tells the desktop's standbys' sites, whose checkpoints name the last user, that it has another.
-func (t *txn) handOver(d *Desktop, user string) {
-	if t.Guarded() && d.User != "" {
-		t.owe(Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, d.Sighting().Epoch, user}}, d.Standbys)
-	}
-}
-
-func (t *txn) noteHandover(r Revocation) {
-	_ = t.edit(r.Handover.Name, func(d *Desktop) error {
-		last := d.HandedOver
-		if d.Spec.ID != r.Handover.ID || d.Presence != Away || r.Handover.Epoch < last.Handover.Epoch || r.Handover.Epoch == last.Handover.Epoch && r.Before.Before(last.Before) {
-			return ErrStale
-		}
-		d.HandedOver = r
-		return nil
-	})
-}
-
-// access returns who may use a desktop that is recovered from the checkpoint.
-func (d *Desktop) access(c Checkpoint) Access {
-	if h := d.HandedOver.Handover; h.Epoch >= c.Epoch && h.ID == d.Spec.ID && h.User != c.Access.User {
-		return Access{User: h.User, Pin: c.Access.Pin}
-	}
-	return c.Access
-}
-
 // grantRecovery takes the registrar's answer. A desktop whose checkpoint is from before its deletion comes back deleted.
 func (t *txn) grantRecovery(c Grant) error {
 	was := t.Desktop(c.Name)
-	err := t.edit(c.Name, func(d *Desktop) error { return t.recover(d, c.Epoch) })
+	err := t.edit(c.Name, func(d *Desktop) error {
+		t.hear(d, c.HandedOver)
+		return t.recover(d, c.Epoch)
+	})
 	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && was.Recovery.Checkpoint.Epoch < was.Trashed {
 		return Trash{Name: c.Name, For: max(was.Recovery.KeepFor, leastKeep)}.apply(t)
 	}

@@ -52,9 +52,7 @@ func TestADesktopThatWasDeletedAfterItsCheckpointComesBackDeleted(t *testing.T) 
 }
 
 func TestARecoveryDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
-	owner := newFixture(t, 3).upgraded()
-	d := owner.create("bob")
-	d.Epoch, d.User, d.Standbys = lostBob.Epoch, "lee", []cluster.Site{"b"}
+	owner := ownerOfBob(t, "lee")
 	owner.do(SetUser{Name: "bob", User: "max"})
 
 	f := withOrphan(t)
@@ -70,7 +68,7 @@ func TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack(t
 	c := d.Checkpoint(page.Hash{}, noon)
 	owner.do(SetUser{Name: "bob", User: "max"})
 	d.HandedOver = owner.Revoked.Owed["b"][0]
-	require.Equal(t, "max", d.access(c).User)
+	require.Equal(t, "max", d.RecoveredAccess(c).User)
 }
 
 // Another site was granted the name, and has deleted and restored the desktop. That news comes before the registrar's refusal.

@@ -73,7 +73,7 @@ func (a *Agent) noticed(from cluster.Node, n Notice) {
 	case a.ledger.Knows(n.Name, n.Epoch):
 		confirm(nil)
 	case n.Site == a.site() && !n.Deleted:
-		proposeOnce(a, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site()}, confirm)
+		proposeOnce(a, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver}, confirm)
 	default:
 		proposeOnce(a, ledger.Learn(n), confirm)
 	}

@@ -72,7 +72,7 @@ func (e *task) run() {
 	}
 	for _, site := range rec.Tell {
 		if !rec.Held {
-			e.sendSite(site, e.turn, Notice{rec.Sighting()})
+			e.sendSite(site, e.turn, Notice{rec.News()})
 		}
 	}
 	for _, site := range e.ledger.ToAsk(rec) {

@@ -192,3 +192,17 @@ func TestAStandbySetsOneCheckpointAsideThoughItsDesktopHasLostItsMark(t *testing
 		s.d.remove()
 	})
 }
+
+func TestARecoveryKeepsAChangeOfUserThatOnlyAnotherSiteHeardOf(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		d := newDisaster(s)
+		lose[site.Revoked](s, to("c"), func(p packet) bool { return p.from.Node.Site() == "b" })
+		s.command("b", ledger.SetUser{Name: s.d.name, User: "max"})
+		s.run(soon)
+		d.strike()
+		d.recoverAt("c")
+		d.recovered()
+		require.Equal(s, "max", s.d.record.User)
+		d.end()
+	})
+}

@@ -325,3 +325,16 @@ func TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite(t *testing.T) {
 		s.d.remove()
 	})
 }
+
+func TestARestoreDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		token := s.issueAtA()
+		s.run(time.Second)
+		backups, disk := s.backups(), s.d.disk.clone()
+		s.command("a", ledger.SetUser{Name: s.d.name, User: "max"})
+		s.run(time.Second)
+		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		s.until("it has its new user", soon, func() bool { return s.record("a/1").User == "max" })
+		require.Equal(s, ledger.Stranger, s.record("a/1").Standing(token))
+	})
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A change of user must outlive a checkpoint or a backup that is older. So other sites keep the latest, and hand it back (R7, N4).
+
+// A Handover says that a desktop was given to User, or to nobody. It travels as a Revocation.
+type Handover struct {
+	Name, ID string
+	Epoch    cluster.Epoch
+	User     string `cbor:",omitempty"`
+}
+
+// follows orders the handovers of one name.
+func (r Revocation) follows(other Revocation) bool {
+	return cmp.Or(cmp.Compare(r.Handover.Epoch, other.Handover.Epoch), r.Before.Compare(other.Before)) > 0
+}
+
+// handOver records that a resident has its present user, as later than any handover that it knows of, whatever the clocks say.
+func (t *txn) handOver(d *Desktop) {
+	if !t.Guarded() {
+		return
+	}
+	epoch, last := d.Sighting().Epoch, d.HandedOver
+	if d.Held { // a stale twin's epochs must not overrule the real desktop's
+		epoch = d.Unproven
+	}
+	d.HandedOver = Revocation{Before: t.now, Handover: Handover{d.Name, d.Spec.ID, max(epoch, last.Handover.Epoch), d.User}}
+	if !d.HandedOver.follows(last) {
+		d.HandedOver.Before = last.Before.Add(time.Nanosecond)
+	}
+	t.tellHandover(d)
+}
+
+func (t *txn) tellHandover(d *Desktop) {
+	t.owe(d.HandedOver, slices.Concat(d.Standbys, t.Registrars(d.Name)))
+}
+
+// hear keeps another site's word, which may come ahead of the news of the desktop's creation, or of the verdict on its leaving. It reports whether it did.
+func (t *txn) hear(d *Desktop, r Revocation) bool {
+	h := r.Handover
+	ended := (d.Presence == Deleted || d.Spec.ID != h.ID) && h.Epoch <= d.Epoch
+	if !t.Guarded() || ended || !r.follows(d.HandedOver) || d.Presence == Resident && (d.Attempt == nil || h.Epoch < d.Attempt.Epoch) {
+		return false
+	}
+	d.HandedOver = r
+	return true
+}
+
+func (t *txn) noteHandover(r Revocation) {
+	_ = t.edit(r.Handover.Name, func(d *Desktop) error {
+		if !t.hear(d, r) {
+			return ErrStale
+		}
+		return nil
+	})
+}
+
+// missedHandover reports whether a roll has a later handover of a desktop that is elsewhere. A registrar passes that on to the site that recovers it.
+func (s *State) missedHandover(seen Sighting) bool {
+	d := s.Desktop(seen.Name)
+	return d.Presence == Away && seen.HandedOver.Handover.ID == d.Spec.ID && seen.HandedOver.follows(d.HandedOver)
+}
+
+// RecoveredAccess returns who may use a desktop that is recovered from the checkpoint.
+func (d *Desktop) RecoveredAccess(c Checkpoint) Access {
+	if h := d.HandedOver.Handover; h.Epoch >= c.Epoch && h.ID == d.Spec.ID && h.User != c.Access.User && d.HandedOver.follows(c.HandedOver) {
+		return Access{User: h.User, Pin: c.Access.Pin}
+	}
+	return c.Access
+}
+
+// forgotHandover reports whether an answer to a review has a handover of a resident from entries that the ledger has lost.
+func (s *State) forgotHandover(seen Sighting) bool {
+	d, r := s.Desktop(seen.Name), seen.HandedOver
+	asked := d.UserUnproven != 0 || d.Unproven != 0
+	return asked && d.Presence == Resident && seen.Site == s.Site && len(d.Twins) == 0 && r.Handover.ID == d.Spec.ID && r.Handover.Epoch >= d.UserUnproven && r.follows(d.HandedOver)
+}
+
+// recallHandover carries such a one out again, unless the desktop has been assigned since. It reports false if that must wait for an attempt's verdict.
+func (t *txn) recallHandover(r Revocation) bool {
+	return t.editSettled(r.Handover.Name, func(d *Desktop) error {
+		if d.HandedOver, d.Highest = r, max(d.Highest, r.Handover.Epoch); d.UserUnproven == 0 {
+			return nil
+		}
+		if user := r.Handover.User; d.User != user {
+			t.changeUser(d, user)
+			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to user %q, by an order that the site's ledger had lost", user)})
+		}
+		t.tellHandover(d)
+		return nil
+	}) == nil
+}
+
+// settleUser ends a review for a desktop. An order that was given meanwhile is told again, as later than all that the review has found.
+func (t *txn) settleUser(d *Desktop) {
+	if d.Presence == Resident && d.UserUnproven == 0 {
+		t.handOver(d)
+	}
+	d.UserUnproven = 0
+}
