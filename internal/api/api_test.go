@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,6 +76,10 @@ func TestOnlyWhatMayPassIsUnavailable(t *testing.T) {
 	} {
 		require.Equal(t, code, connect.CodeOf(passing(err)), err)
 	}
+}
+
+func TestABootThatWaitsForRoomIsNoRefusal(t *testing.T) {
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(coded(new(server).errNotBooted("d", syscall.ENOSPC))))
 }
 
 func TestRace(t *testing.T) {

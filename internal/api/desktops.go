@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -65,7 +64,7 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 		case v.hosting.Trouble == nil:
 			well = time.Now()
 		case time.Since(well) > troubleAfter:
-			return false, passing(fmt.Errorf("desktop %s cannot boot on %s, which keeps trying: %w", name, s.self, v.hosting.Trouble))
+			return false, s.errNotBooted(name, v.hosting.Trouble)
 		}
 		return false, nil
 	})
@@ -73,6 +72,11 @@ func (s *server) booted(ctx context.Context, name string) (*apiv1.Desktop, error
 		return nil, err
 	}
 	return s.describe(v), nil
+}
+
+// errNotBooted is never a refusal, whatever the trouble, since the order has taken effect.
+func (s *server) errNotBooted(name string, trouble error) error {
+	return unavailable("desktop %s cannot boot on %s, which keeps trying: %v", name, s.self, trouble)
 }
 
 func (s *server) StopDesktop(ctx context.Context, q *apiv1.StopDesktopRequest) (*apiv1.StopDesktopResponse, error) {
