@@ -204,9 +204,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 |---|---|
 | [abandoned-connections-pile-up](bugs/abandoned-connections-pile-up.md) | Connections that their clients had given up waited for ever |
 | [accept-error-ends-connect](bugs/accept-error-ends-connect.md) | One failure to accept ended `connect` |
+| [accept-error-ends-daemon](bugs/accept-error-ends-daemon.md) | One failure to accept ended `disk serve`, a daemon or a guest |
+| [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
+| [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
+| [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
@@ -215,9 +219,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
 | [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
+| [clients-stick-to-site-that-cannot-reach-desktop](bugs/clients-stick-to-site-that-cannot-reach-desktop.md) | `connect` and `disk serve` stayed with a node that could not reach the desktop's site |
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
+| [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
@@ -230,7 +236,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that fell 1 MiB behind was disconnected |
 | [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
 | [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
+| [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
+| [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
+| [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
@@ -239,6 +248,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [datagram-replayed-after-restart](bugs/datagram-replayed-after-restart.md) | A recorded datagram is accepted once more after a restart |
 | [dead-site-holds-uplink](bugs/dead-site-holds-uplink.md) | Moves to a dead site took the uplink |
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
+| [dead-sockets-block-each-other](bugs/dead-sockets-block-each-other.md) | Commands that started together failed to replace their dead sockets |
 | [deaf-qemu-blocks-supervisor](bugs/deaf-qemu-blocks-supervisor.md) | A viewer's input could hold up a guest's supervisor |
 | [declare-lost-misses-moving-desktop](bugs/declare-lost-misses-moving-desktop.md) | `declare-lost` missed a desktop that moved while it asked |
 | [declare-lost-silent-third-site](bugs/declare-lost-silent-third-site.md) | `declare-lost` resumed a desktop that ran at a silent site |
@@ -250,13 +260,16 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
 | [disk-served-before-verdict](bugs/disk-served-before-verdict.md) | A disk could be served by the record from before its desktop arrived |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [doctor-port-in-use](bugs/doctor-port-in-use.md) | The doctor could fail a sound machine, by chance |
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
+| [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
+| [emptied-run-dir-reboots-later](bugs/emptied-run-dir-reboots-later.md) | A run_dir that was once emptied cost later desktops their memory |
 | [emptied-store-spreads](bugs/emptied-store-spreads.md) | A copy that vanished under its daemon emptied the other two |
 | [empty-allow-list-leaks-by-dns](bugs/empty-allow-list-leaks-by-dns.md) | A guest that was allowed nothing could pass data out by DNS |
 | [empty-data-folders-wipe-site](bugs/empty-data-folders-wipe-site.md) | A site that once started on empty folders deleted its real ones |
@@ -268,6 +281,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [eviction-trusts-hostless-site](bugs/eviction-trusts-hostless-site.md) | A standby was given up because its desktop's site answered |
 | [expelled-node-gets-credentials](bugs/expelled-node-gets-credentials.md) | Nodes passed tokens to an expelled node's keys |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
+| [export-position-picks-older-copy](bugs/export-position-picks-older-copy.md) | `node export` pointed to the older of two checkpoints |
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
@@ -276,6 +290,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
+| [full-disk-create-says-refused](bugs/full-disk-create-says-refused.md) | `desktop create` said that it was refused, and the desktop later ran |
 | [full-host-drain-never-pauses](bugs/full-host-drain-never-pauses.md) | A desktop whose write had met a full disk could not be drained |
 | [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
@@ -288,15 +303,19 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
 | [hangup-leaves-socket](bugs/hangup-leaves-socket.md) | A socket that `connect` left behind kept it from starting again |
 | [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
+| [harmless-plan-binds-nothing](bugs/harmless-plan-binds-nothing.md) | A plan that gave up nothing let `--yes` give up anything |
 | [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
+| [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
+| [idle-move-keeps-stale-round-trip](bugs/idle-move-keeps-stale-round-trip.md) | An idle desktop's move was refused for a round trip that the link no longer had |
 | [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
+| [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
 | [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
 | [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
@@ -306,10 +325,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [late-purge-takes-later-standby](bugs/late-purge-takes-later-standby.md) | A late purge took a standby from after a restore |
 | [late-push-after-rm](bugs/late-push-after-rm.md) | A late `image push` brought back a removed image |
 | [late-remove-after-drain](bugs/late-remove-after-drain.md) | A late node remove locked a node out after a later drain |
+| [late-seal-says-no](bugs/late-seal-says-no.md) | A peer that sealed late said NO, and left the freeze to the ledger |
 | [late-site-recover-locks-out](bugs/late-site-recover-locks-out.md) | A late `site recover` locked out nodes that were back |
 | [late-site-recover-other-block](bugs/late-site-recover-other-block.md) | A late `site recover` gave up a block that its operator never saw |
 | [late-token-after-revoke](bugs/late-token-after-revoke.md) | A late token issue outlived a revocation |
 | [late-token-issue](bugs/late-token-issue.md) | A late token issue landed on a new desktop |
+| [later-backup-downs-site](bugs/later-backup-downs-site.md) | One node from a backup that a restore had undone took its site down |
+| [later-checkpoint-not-set-aside](bugs/later-checkpoint-not-set-aside.md) | A later checkpoint was dropped or replaced after a restore |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
 | [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that has left can outlive its token |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
@@ -320,23 +342,34 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
+| [lost-writes-alarm-ends-at-move](bugs/lost-writes-alarm-ends-at-move.md) | The alarm about lost writes ended when the desktop moved |
 | [marks-go-back-too](bugs/marks-go-back-too.md) | A node that was put back together with its marks could lose writes |
+| [mid-upgrade-backup-runs-twice](bugs/mid-upgrade-backup-runs-twice.md) | Backups from the middle of an upgrade left twins |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
 | [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
 | [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
+| [move-overtaken-within-epoch](bugs/move-overtaken-within-epoch.md) | A move waited on "overtaken by a later change" |
 | [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
+| [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |
+| [no-replica-no-way-out](bugs/no-replica-no-way-out.md) | A desktop that lost every replica could not boot its checkpoint |
 | [no-reset-after-guest-restart](bugs/no-reset-after-guest-restart.md) | A waiting connection hung after the guest restarted itself |
 | [node-down-holds-moves-inside](bugs/node-down-holds-moves-inside.md) | With a node of three down, a running desktop does not move inside its site |
+| [node-down-takes-no-moves](bugs/node-down-takes-no-moves.md) | A site with one node down took no moves |
 | [node-export-cuts-grown-disk](bugs/node-export-cuts-grown-disk.md) | `node export` cut a grown disk to its image's size |
+| [node-export-leaves-half-file](bugs/node-export-leaves-half-file.md) | A killed `node export` left a part under the file's name |
 | [node-export-saves-half-replica](bugs/node-export-saves-half-replica.md) | `node export` passed a half-filled replica off as whole |
 | [node-export-takes-wrong-image](bugs/node-export-takes-wrong-image.md) | `node export --image` built a disk on any file |
 | [node-remove-loses-image](bugs/node-remove-loses-image.md) | Replacing a site's nodes lost its images |
+| [non-voter-stays-on-in-restore](bugs/non-voter-stays-on-in-restore.md) | A non-voter that stayed on through a restore was stuck |
+| [not-restored-ignores-copies](bugs/not-restored-ignores-copies.md) | `--not-restored` was believed by a site that had seen its disks to be copies |
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
+| [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |
 | [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
+| [old-finding-refuses-token](bugs/old-finding-refuses-token.md) | A host that lagged refused a token because it had once found it unknown |
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
 | [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
@@ -349,6 +382,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
 | [pair-slow-host-long-freeze](bugs/pair-slow-host-long-freeze.md) | A slow disk at the new host froze a cutover onto a pair |
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
+| [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
@@ -358,15 +392,18 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
 | [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
+| [put-back-with-memory](bugs/put-back-with-memory.md) | A node that is put back with its memory can cost acknowledged writes |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
 | [queued-move-refused](bugs/queued-move-refused.md) | Moves that shared a link were refused as not converging |
 | [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
 | [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
+| [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
 | [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
 | [recover-overwrites-checkpoint](bugs/recover-overwrites-checkpoint.md) | An old disk booted, and overwrote a later checkpoint |
 | [recovery-boots-rotten-checkpoint](bugs/recovery-boots-rotten-checkpoint.md) | `desktop recover` used a rotten checkpoint while another node had it sound |
 | [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
+| [recovery-forgets-first-user](bugs/recovery-forgets-first-user.md) | A recovered desktop had no user, or an earlier one |
 | [refusals-blamed-on-link](bugs/refusals-blamed-on-link.md) | The report blamed an idle link for refusals |
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
@@ -374,22 +411,30 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [removal-skips-rebooting-node](bugs/removal-skips-rebooting-node.md) | A removal that waited for a disk went ahead once its node rebooted |
 | [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
 | [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
+| [removed-voter-blames-network](bugs/removed-voter-blames-network.md) | A restored site that waited for a removed voter blamed the network |
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
 | [repeated-restore-overtakes](bugs/repeated-restore-overtakes.md) | A repeated restore changed the desktop's revision |
 | [reset-port-reuse-refused](bugs/reset-port-reuse-refused.md) | A guest's connection was refused if it reused a port that it had just reset |
 | [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
+| [rest-before-restore-is-noticed](bugs/rest-before-restore-is-noticed.md) | The simulation came to rest before a restore had been noticed |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
+| [restore-undoes-assign](bugs/restore-undoes-assign.md) | Restoring a site gave a desktop back to its former user |
 | [restore-within-an-epoch](bugs/restore-within-an-epoch.md) | A site's restore that changed no epoch went unnoticed |
 | [restored-copy-moves-on](bugs/restored-copy-moves-on.md) | A restored site's stale copy could move on |
+| [restored-deletion-runs-out](bugs/restored-deletion-runs-out.md) | A restored ledger went on counting a deletion that had been undone |
+| [restored-first-site-skips-review](bugs/restored-first-site-skips-review.md) | A site restored from before the others had formed did not find them |
 | [restored-folder-keeps-erased-disk](bugs/restored-folder-keeps-erased-disk.md) | A node on an old data folder kept an erased desktop's disk |
 | [restored-folder-keeps-private-layer](bugs/restored-folder-keeps-private-layer.md) | A restored data folder brought back an erased desktop's private layer |
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
+| [restored-site-forgets-standbys](bugs/restored-site-forgets-standbys.md) | A ledger that had gone back forgot the standbys made since |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
 | [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
+| [revocation-recorded-twice](bugs/revocation-recorded-twice.md) | `events` showed one `token revoke` twice at each site |
 | [revocation-sent-to-dead-node](bugs/revocation-sent-to-dead-node.md) | A revocation was sent to a dead node five times running |
+| [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
@@ -397,6 +442,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
 | [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
+| [second-restore-replaces-checkpoint](bugs/second-restore-replaces-checkpoint.md) | A second restore from one backup replaced a later checkpoint |
 | [shared-eio-downs-site](bugs/shared-eio-downs-site.md) | I/O errors that passed set sound copies aside |
 | [shared-full-reboots](bugs/shared-full-reboots.md) | Three disks that filled at once rebooted desktops |
 | [shared-hang-reboots](bugs/shared-hang-reboots.md) | A hang of all disks rebooted the desktops whose disk returned last |
@@ -419,20 +465,25 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
+| [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
+| [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
 | [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |
 | [start-refused-in-empty-site](bugs/start-refused-in-empty-site.md) | A start was refused as "full" while a node of the site was empty |
 | [starved-node-blamed-on-disk](bugs/starved-node-blamed-on-disk.md) | A node that lacked CPU was drained for a slow disk |
+| [status-sticks-to-cut-off-node](bugs/status-sticks-to-cut-off-node.md) | `status`, `events` and `move list` stayed with a node that had no quorum |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
 | [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
 | [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
+| [sweep-forgets-token-age](bugs/sweep-forgets-token-age.md) | A sweep revokes a replacement token whose age nobody can tell it |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
+| [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | Nothing said that a user who had lost their only desktop needs a new token |
 | [twin-outlives-upgrade](bugs/twin-outlives-upgrade.md) | A twin from an earlier release outlives the upgrade |
 | [twin-purge-ends-live-desktop](bugs/twin-purge-ends-live-desktop.md) | Deleting a stale twin destroyed the real desktop in its next move |
@@ -444,7 +495,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
+| [v2-recover-strands-desktops](bugs/v2-recover-strands-desktops.md) | Desktops that a ledger of protocol version 2 had forgotten could never be recovered |
+| [viewers-keys-go-wrong](bugs/viewers-keys-go-wrong.md) | A viewer's Shift was lost, and its keys were mixed with the next viewer's |
 | [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |
+| [vm-unmovable-after-run-dir](bugs/vm-unmovable-after-run-dir.md) | A virtual machine could not move once `run_dir` had been emptied |
+| [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |

@@ -38,3 +38,19 @@ cf2d4c0 and 5f5b314 ran in the same way.
 | Their longest | 204, 253, 203 | 251, 218, 185 |
 
 Every move arrived, and no run had a violation. The runs of one commit differ by more than the two commits do. Virtual machines' freezes, and cutovers onto two replicas, were not timed.
+
+## With the fix for slow readers
+
+cf2d4c0 and fff2ad1 ran in the same way, since [that fix](bugs/slow-reader-taken-for-outage.md) is on the path of writes.
+
+| | cf2d4c0 | fff2ad1 |
+|---|---|---|
+| 4 KiB writes a second at the guest's socket, depth 32 | 8,741, 10,350, 10,422 | 9,380, 10,209, 10,517 |
+| Through `disk serve`, depth 1 | 859, 788, 734 | **644**, 807, 819 |
+| The same at depth 32 | 6,585, 8,494, 8,214 | 7,485, 8,289, 8,274 |
+| Median freeze of 50 writers' moves, ms | 147, 145, 143 | 144, 145, 145 |
+| Their longest | **288**, 182, 180 | 200, 188, 195 |
+| Median freeze of 10 readers' moves | 157, 154, 153 | 151, 165, 151 |
+| Their longest | 199, 219, 208 | 240, 199, 244 |
+
+Every move arrived, and no run had a violation. A [later fix](bugs/vm-unmovable-after-run-dir.md) adds one command of QEMU's monitor to a virtual machine's freeze, which was not timed.

@@ -146,3 +146,15 @@ Someone who wrote none of the changes read each one.
 
 The changes up to 799a5ab were read too, and all are as strict. `roster expel` and `operator revoke` are now required to exit with 4 while a site is away, where they were required to say that all was done.
 The tests of a token's end and of a viewer's last key wait for a step that they had raced, and an unknown credential has an error of its own.
+
+## The last changes
+
+Another checker read these, and did not run them.
+
+| Change | Verdict |
+|---|---|
+| The test of a failed save uses a passed descriptor | As strict, and it also requires that descriptor |
+| The restored first site's open bug is now a test on real nodes | Stricter. No test has all the other nodes replaced |
+| The open bug of a node put back with its memory shares its set-up | As strict |
+| The ledger's tests of setbacks share a function | As strict |
+| The [outside checker's adaptations](promise-check.md#what-they-do-not-show) | Five of eight are looser than the promises, and were left so. Any two reboots excuse a site's alarm about lost writes from then on. An emptied `run_dir` excuses a reboot however late, in two ways, and its node's leaks. A restored site's stale copies get a flat 20 s. Reads are judged as before outside those 20 s |
