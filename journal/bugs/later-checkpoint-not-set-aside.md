@@ -10,7 +10,7 @@
 | The desktop booted before the review had answered, and got no new checkpoint until its next boot or move. A lost site would have cost every write since the restore | Its own epoch was below the old checkpoint's, so each new one was taken for a late message | A checkpoint, and a change of user, have the epoch in which the desktop is announced |
 
 400 random histories of restores, restarts at either site, moves inside a site and evictions then each set exactly the later checkpoints aside.
-An operator's `desktop delete` still erases the desktop's standbys, with a later checkpoint that they have not yet had cause to set aside.
+An operator's `desktop delete` still erases the desktop's standbys, with a later checkpoint that they have not yet had cause to set aside. `TestADeletionAfterARestoreDropsNoLaterCheckpoint` shows this open bug.
 
 **Cost.** A search's answer has up to 16 positions more. An eviction that sets a checkpoint aside frees no disk until an operator removes it. While a restarted site waits for a silent one, its desktops' standbys give up only their memory.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -130,5 +132,29 @@ func TestACheckpointByAHostsNewDaemonIsNotReplacedAfterARestore(t *testing.T) {
 		s.checkpoints()
 		s.hasSetLaterAside(s.site("b")...)
 		s.d.remove()
+	})
+}
+
+// The deletion can be undone, but that brings back only the disk from the backup.
+func TestADeletionAfterARestoreDropsNoLaterCheckpoint(t *testing.T) {
+	var kept bool
+	require.NoError(t, staged(withStandbys, func(s stage) {
+		restore := s.backsUp()
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		restore()
+		s.rest()
+		for _, n := range s.site("b") {
+			require.True(s, n.holds(s.d), n)
+		}
+		s.d.trash(time.Hour)
+		s.rest()
+		s.run(3 * soon)
+		require.NotNil(s, s.d.record.Deletion)
+		kept = slices.ContainsFunc(s.site("b"), func(n *node) bool { return n.holds(s.d) })
+		s.d.remove()
+	})(1, nil))
+	openbug.Shows(t, "later-checkpoint-not-set-aside", func(t openbug.T) {
+		require.True(t, kept, "the only copy of the writes since the backup")
 	})
 }
