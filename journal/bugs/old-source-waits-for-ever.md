@@ -12,3 +12,4 @@
 The refusal at first said that the move "waits", and so did the manual. `audit run --old` still reports it as a violation, which it is of the promise that such a site takes moves.
 
 **Test.** `TestASenderOfTheLastReleaseDoesNotWaitForEverForAThirdReplica` in move/receive.
+`TestASiteWithADeadNodeTakesMovesFromTheLastRelease` in lab/sim is expected to fail, since such a move still does not arrive.

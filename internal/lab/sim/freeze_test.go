@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // neverPauses lets time pass, in which no attempt may come as far as a pause.
@@ -35,6 +36,27 @@ func TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
 		prepares.stop()
 		s.runsOn("b/1", 2*soon)
 	})
+}
+
+func TestASiteWithADeadNodeTakesMovesFromTheLastRelease(t *testing.T) {
+	arrives := func(sourcePairs bool) (arrived bool) {
+		playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, 1, func(s stage) {
+			s.node("b/3").crash()
+			s.run(2 * shortFailover)
+			prepares := lose[handoff.Prepare](s)
+			s.d.move("b/1")
+			p := s.first(prepares).msg.(handoff.Prepare)
+			p.Pairs = sourcePairs // a host on protocol version 2 never offers to pair
+			s.node("b/1").daemon.agent.Receive(s.node("a/1").daemon.self, p)
+			s.run(2 * soon)
+			arrived = s.record("b/1").Presence == ledger.Resident
+			prepares.stop()
+		})
+		return arrived
+	}
+	require.True(t, arrives(true), "from an upgraded host")
+	arrived := arrives(false)
+	openbug.Shows(t, "old-source-waits-for-ever", func(t openbug.T) { require.True(t, arrived) })
 }
 
 func TestAStoppedDesktopMovesOntoTwoReplicas(t *testing.T) {
