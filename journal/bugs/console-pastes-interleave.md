@@ -12,4 +12,4 @@
 
 **What is left.** A paste that is larger than its connection's buffer of 20 KiB waits partly in `connect`. If the buffer runs dry in an outage, as when the host's daemon restarts, another connection's input can come between. Each connection's own bytes stay in order.
 
-**Test.** `TestPastesReachTheConsoleWholeAndInTurn`.
+**Test.** `TestPastesReachTheConsoleWholeAndInTurn`. `TestALongPasteStaysWholeThroughAnOutage` shows what is left, as an expected failure.

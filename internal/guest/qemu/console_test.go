@@ -46,6 +46,7 @@ type consoleRig struct {
 	client  *session.Client
 	server  *session.Server
 	replies [][]byte
+	outage  bool // every packet is lost
 }
 
 func newConsoleRig(t *testing.T) *consoleRig {
@@ -66,14 +67,20 @@ func newConsoleRig(t *testing.T) *consoleRig {
 func (r *consoleRig) run() {
 	for range 100 {
 		r.now = r.now.Add(time.Millisecond)
-		r.client.Step(r.now, func(packet []byte) { r.server.Receive(r.now, []byte("route"), packet) })
+		r.client.Step(r.now, func(packet []byte) {
+			if !r.outage {
+				r.server.Receive(r.now, []byte("route"), packet)
+			}
+		})
 		r.listen()
 		for conn := range r.server.Conns(consoleService) {
 			onlyConsole{r.console}.Serve(conn)
 		}
 		r.server.Step(r.now, time.Millisecond)
 		for _, packet := range r.replies {
-			r.client.Receive(r.now, packet)
+			if !r.outage {
+				r.client.Receive(r.now, packet)
+			}
 		}
 		r.replies = nil
 	}
@@ -126,6 +133,29 @@ func TestPastesReachTheConsoleWholeAndInTurn(t *testing.T) {
 		got += more
 	}
 	require.Equal(t, sent, got)
+}
+
+func TestALongPasteStaysWholeThroughAnOutage(t *testing.T) {
+	long, next := strings.Repeat("a", 30<<10), "bbbb"
+	// whereNextBegins sends both, and loses every packet, as while the host's daemon restarts, until the guest has read so much.
+	whereNextBegins := func(readInOutage int) int {
+		r := newConsoleRig(t)
+		first := r.dial()
+		r.paste(first, long)
+		first.Close()
+		r.paste(r.dial(), next)
+		var got string
+		for range 200 {
+			r.outage = len(got) < readInOutage
+			got += r.guestReads()
+		}
+		require.Len(t, got, len(long+next))
+		require.Equal(t, long, strings.Replace(got, next, "", 1))
+		return strings.Index(got, next)
+	}
+	require.Equal(t, len(long), whereNextBegins(0), "with no outage")
+	at := whereNextBegins(20 << 10) // all that the connection's buffer holds
+	openbug.Shows(t, "console-pastes-interleave", func(t openbug.T) { require.Equal(t, len(long), at) })
 }
 
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {
