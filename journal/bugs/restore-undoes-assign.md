@@ -14,4 +14,4 @@ A lost handover is not taken as proof that the ledger is old. Raising the epoch 
 
 **Cost.** An `assign` sends a message to up to two more sites, and `status` has an alarm while one of them has not confirmed it. The new user needs a new token after the restore.
 
-**Test.** `TestARestoreDoesNotGiveADesktopBackToItsLastUser` in the simulation, and the three tests of a review in `handover_test.go`.
+**Test.** `TestARestoreDoesNotGiveADesktopBackToItsLastUser` in the simulation, and the three tests of a review in `handover_test.go`. `TestARestoredSiteThatIsCutOffKeepsAFormerUserOut` shows what is left, as an expected failure.
