@@ -12,6 +12,7 @@ They used a checker that shares no code with the product, and `tools/audit`. See
 | 5f5b314, with some twenty clusters at once | 44 | 1,043 | 418 | 132,930 | None |
 | 5f5b314, twelve of those runs on the same seeds, six at once | 12 | 2,923 | 509 | 227,049 | None |
 | fff2ad1 to 5d696ca | 53 | 15,889 | 1,952 | 1,366,738 | None |
+| a08f2b6, with the last fix | 9 | 1,106 | 330 | 266,007 | None |
 
 The faults included folders that were emptied, swapped and put back, the three recovery commands, `node remove`, resized disks and virtual machines.
 
@@ -33,6 +34,8 @@ The first run of 5f5b314 overloaded the other 24 cores, at a load of over 150. E
 With six clusters at once, the same seeds had none of the unfinished moves, and two runs failed on the open bug above. Two others were not run again: twelve slow moves of P28 that did not all arrive in time, and an audit with a virtual machine and mixed releases, which had 19 waits and freezes of up to 1.5 s.
 
 The runs from fff2ad1 to 5d696ca had cores that were about 90% busy, and 18 violations of time: ten users' waits of up to some 660 ms, freezes of 573 and 751 ms between mixed sites, and six moves that were held or refused, mostly of a virtual machine. Two like runs on quiet cores passed, so overload is likely, and not proved. One freeze was reported as 369 ms and seen as 206 ms, which nobody looked into.
+
+At a08f2b6 five clusters shared 14 cores, with the machine at a load of about 200, and three runs failed. One had a stop of 509 ms. In both runs with a virtual machine, its moves did not arrive in time, seven times in all, and said that a node which was up "does not answer". With less load, the start of one of them was run again on its seed, and got past the phase that had failed. The cause was not traced, and those runs stand as failed.
 
 ## What they do not show
 
