@@ -18,6 +18,9 @@ const firstVersion = 1
 // GuardedSince is the version from which orders are bound to what their operator saw, and no last copy is given up.
 const GuardedSince = 3
 
+// Version4 is the newest version. A command that it adds needs it, and a rule that it changes holds only from it on.
+const Version4 = 4
+
 // ErrTooNew refuses a command that some node of the site would not understand.
 var ErrTooNew = errors.New("needs a newer release on every node of the site")
 
