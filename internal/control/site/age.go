@@ -19,7 +19,7 @@ func (d *desktop) syncAge() {
 		d.log.Error("the replica is newer than the ledger, which must have gone back", "epoch", term.Epoch)
 		d.ahead = term
 	}
-	if d.aged = true; d.ahead != (store.Term{}) && d.ledger.Guarded() {
+	if d.aged = true; d.ahead != (store.Term{}) && d.agent.ledger.Guarded() {
 		d.proposeThen(ledger.Outdated{Name: d.name, ID: d.replicaID, Term: d.ahead}, func() { d.ahead = store.Term{} })
 	}
 }
@@ -28,6 +28,6 @@ func (d *desktop) syncAge() {
 // A resident's highest epoch says too little once a review has lifted it.
 func (d *desktop) unreached(term store.Term) bool {
 	rec := d.record
-	latest := store.Term{Epoch: rec.Epoch, Index: max(rec.Term.Index, d.ledger.Nodes[rec.Host.Node].Joined)}
-	return term.Epoch > rec.Highest || term.Index > d.ledger.Index || rec.Presence == ledger.Resident && rec.Attempt == nil && term.Compare(latest) > 0
+	latest := store.Term{Epoch: rec.Epoch, Index: max(rec.Term.Index, d.agent.ledger.Nodes[rec.Host.Node].Joined)}
+	return term.Epoch > rec.Highest || term.Index > d.agent.ledger.Index || rec.Presence == ledger.Resident && rec.Attempt == nil && term.Compare(latest) > 0
 }

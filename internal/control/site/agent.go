@@ -169,8 +169,8 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copies, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
-	a.nameSync = nameSync{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
-	a.muster = muster{Agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
+	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
+	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
 	a.tokenAges, a.chimes = newAges(), chimes{}
 	a.loans.lent = map[string]*loan{}

@@ -77,36 +77,36 @@ type Image struct {
 func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 	rec, w := d.record, d.writer()
 	decline := func(reason any) {
-		d.Send(from.Node, handoff.Decline{ID: p.ID, Reason: fmt.Sprint(reason), Highest: d.record.Highest})
+		d.agent.Send(from.Node, handoff.Decline{ID: p.ID, Reason: fmt.Sprint(reason), Highest: d.record.Highest})
 	}
 	if d.asked.epoch != p.Epoch {
-		d.asked = request{p.Epoch, d.now()}
+		d.asked = request{p.Epoch, d.agent.now()}
 	}
 	switch {
 	case d.proposing || rec.Attempt != nil && rec.Attempt.Epoch >= p.Epoch:
 	case rec.Attempt != nil:
-		d.hurry(d.name)
+		d.agent.hurry(d.name)
 	case p.Epoch <= rec.Highest:
-		decline(fmt.Sprintf("site %s has already seen epoch %d", d.site(), rec.Highest))
-	case !rec.KeptBy(d.cfg.Self) || w == nil:
-		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.cfg.Self.Node))
-	case w.Copying() && d.now().Sub(d.asked.since) < catchUpWithin:
+		decline(fmt.Sprintf("site %s has already seen epoch %d", d.agent.site(), rec.Highest))
+	case !rec.KeptBy(d.agent.cfg.Self) || w == nil:
+		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.agent.cfg.Self.Node))
+	case w.Copying() && d.agent.now().Sub(d.asked.since) < catchUpWithin:
 	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
-		d.rebuffs.noteUnready(d.now())
+		d.rebuffs.noteUnready(d.agent.now())
 		decline(d.mayPause(d.inStep(), p.Pairs))
 	default:
 		attempt := ledger.Attempt{
-			Epoch: p.Epoch, From: from, To: d.cfg.Self.Node, Replicas: d.inStep(),
+			Epoch: p.Epoch, From: from, To: d.agent.cfg.Self.Node, Replicas: d.inStep(),
 			Floor: store.Position{Term: w.Term()}, Stopped: p.Stopped, History: p.History,
 		}
-		attempt.Paired = p.Pairs && !p.Stopped && d.ledger.Pairs(rec, len(attempt.Replicas))
+		attempt.Paired = p.Pairs && !p.Stopped && d.agent.ledger.Pairs(rec, len(attempt.Replicas))
 		d.proposing = true
-		d.Propose(ledger.Accept{Name: d.name, ID: p.DesktopID, Attempt: attempt}, func(err error) {
+		d.agent.Propose(ledger.Accept{Name: d.name, ID: p.DesktopID, Attempt: attempt}, func(err error) {
 			if d.proposing = false; err != nil && d.arrival == nil {
 				decline(err)
 			}
 			if errors.Is(err, ledger.ErrFull) {
-				d.rebuffs.full = d.now()
+				d.rebuffs.full = d.agent.now()
 			}
 			d.reconcile()
 		})
@@ -129,19 +129,19 @@ func (a *Agent) Hindrance(name string) error {
 
 // mayPause says why this node may not be a host in a pause for a cutover onto the given replicas, if it may not.
 func (d *desktop) mayPause(replicas []cluster.Member, sourcePairs bool) error {
-	return cmp.Or(d.Steady(), d.ledger.Shortfall(d.record, ledger.NodesOf(replicas), sourcePairs))
+	return cmp.Or(d.agent.Steady(), d.agent.ledger.Shortfall(d.record, ledger.NodesOf(replicas), sourcePairs))
 }
 
 // receive takes a message of the attempt. One that has outlasted the freeze, and has not been logged here, is polled at once (S1).
 func (v *arrival) receive(from cluster.Member, msg handoff.Message) {
-	now := v.d.now()
-	if _, sealed := msg.(handoff.Sealed); sealed && v.d.record.KeptBy(v.d.cfg.Self) && (v.d.writer() == nil || !v.d.writer().Level(from)) {
+	now := v.d.agent.now()
+	if _, sealed := msg.(handoff.Sealed); sealed && v.d.record.KeptBy(v.d.agent.cfg.Self) && (v.d.writer() == nil || !v.d.writer().Level(from)) {
 		return // M4; the peer is asked again
 	}
 	v.party.Receive(now, from, msg)
 	if release, ok := msg.(handoff.Release); ok && v.d.replica != nil && v.d.replica.Stamp().Opened != v.epoch {
 		if v.released = cmp.Or(v.released, now); release.Paused > handoff.MaxFreeze && now.Sub(v.released) > openWithin {
-			v.d.hurry(v.d.name)
+			v.d.agent.hurry(v.d.name)
 		}
 	}
 }
@@ -193,14 +193,14 @@ func (d *desktop) arrived() bool {
 
 // sealed reports whether the standby is the image of an attempt, or may be that of an earlier daemon's.
 func (d *desktop) sealed() bool {
-	return d.arrival != nil && (d.arrival.image != nil || d.record.Attempt.Index < d.joined)
+	return d.arrival != nil && (d.arrival.image != nil || d.record.Attempt.Index < d.agent.joined)
 }
 
 func (d *desktop) syncArrival() {
-	a, self := d.record.Attempt, d.cfg.Self
+	a, self := d.record.Attempt, d.agent.cfg.Self
 	if v := d.arrival; v != nil && d.record.Closed(v.epoch) {
 		if d.arrival = nil; d.record.Epoch != v.epoch {
-			d.vitals.monitor.Doubt()
+			d.agent.vitals.monitor.Doubt()
 		}
 		v.settle()
 	}
@@ -215,7 +215,7 @@ func (d *desktop) syncArrival() {
 		// A process that an earlier daemon resumed shows that ownership passed to it.
 		if m := d.machine; m != nil && m.Epoch() == a.Epoch && !m.Paused() {
 			d.arrival.ran = true
-			d.Propose(ledger.Close{Name: d.name, Epoch: a.Epoch, Moved: true}, nil)
+			d.agent.Propose(ledger.Close{Name: d.name, Epoch: a.Epoch, Moved: true}, nil)
 		}
 	}
 	v := d.arrival
@@ -229,7 +229,7 @@ func (d *desktop) syncArrival() {
 		destination.Decline(fmt.Sprintf("%s lost the desktop's process", self.Node))
 	}
 	if v.party != nil {
-		d.wake(v.party.Tick(d.now()))
+		d.wake(v.party.Tick(d.agent.now()))
 	}
 }
 
@@ -237,13 +237,13 @@ func (v *arrival) join(a *ledger.Attempt) party {
 	d := v.d
 	id, source, host := handoff.ID{Desktop: d.name, Epoch: a.Epoch}, a.From.Node, a.Replicas[0]
 	opened := d.replica.Stamp().Opened == a.Epoch || v.ran // on its peers' OPEN, ahead of its own (M6)
-	others := slices.DeleteFunc(slices.Clone(a.Replicas[1:]), func(m cluster.Member) bool { return m.Node == d.cfg.Self.Node })
+	others := slices.DeleteFunc(slices.Clone(a.Replicas[1:]), func(m cluster.Member) bool { return m.Node == d.agent.cfg.Self.Node })
 	switch {
 	case !v.listed:
 		return handoff.NewUnlisted(v, id, host, opened)
-	case a.Index < d.joined || v.ran:
+	case a.Index < d.agent.joined || v.ran:
 		return handoff.NewWitness(v, id, source, host, opened, others...)
-	case host == d.cfg.Self:
+	case host == d.agent.cfg.Self:
 		return handoff.NewDestination(v, id, source, a.Replicas, a.Paired)
 	}
 	return handoff.NewPeer(v, id, source, host, others...)
@@ -269,13 +269,13 @@ func (v *arrival) settle() {
 
 // report closes the attempt as MOVED, with the move's figures. Those of a guest that has to get going follow once it has.
 func (v *arrival) report(frozeAt clock.Time) {
-	d, report, resumed := v.d, v.image.Report, v.d.now()
+	d, report, resumed := v.d, v.image.Report, v.d.agent.now()
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
 	var warmed clock.Time
 	measure := func() {
 		report.Freeze, closing.Report = max(warmed, resumed).Sub(frozeAt), &report
 		d.log.Info("arrived", "epoch", v.epoch, "freeze", report.Freeze)
-		d.Propose(closing, nil)
+		d.agent.Propose(closing, nil)
 		if resumed.Sub(frozeAt) > handoff.MaxFreeze {
 			d.stalled(report.Freeze, inDoubt)
 		} else {
@@ -286,16 +286,16 @@ func (v *arrival) report(frozeAt clock.Time) {
 		measure()
 		return
 	}
-	d.Propose(closing, nil)
-	d.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure)
+	d.agent.Propose(closing, nil)
+	d.agent.cfg.Loop.Go(func() { warmed = v.image.Warmed() }, measure)
 }
 
 // The methods below make an arrival a handoff.DestinationPort.
 
-func (v *arrival) Send(to cluster.Node, msg any) { v.d.Send(to, v.testify(msg)) }
-func (v *arrival) LeaseEnd() clock.Time          { return v.d.lease }
+func (v *arrival) Send(to cluster.Node, msg any) { v.d.agent.Send(to, v.testify(msg)) }
+func (v *arrival) LeaseEnd() clock.Time          { return v.d.agent.lease }
 func (v *arrival) WarmUp() time.Duration         { return v.image.WarmUp }
-func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.ledger.Ailing(m.Node) }
+func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.agent.ledger.Ailing(m.Node) }
 
 // Holds first syncs, even with nothing to write. A disk that has stalled then holds
 // back READY, which costs an attempt, rather than OPEN, which would cost the promise.
@@ -304,7 +304,7 @@ func (v *arrival) Holds(root page.Hash) bool {
 		v.touching, v.touched = r, false
 		r.Touch(func() { v.touched = v.touching == r })
 	}
-	holds := v.touched && v.d.replica.Holds(root) && (v.vouched || !v.d.steadiness.ending)
+	holds := v.touched && v.d.replica.Holds(root) && (v.vouched || !v.d.agent.steadiness.ending)
 	v.vouched = v.vouched || holds
 	return holds
 }
@@ -313,7 +313,7 @@ func (v *arrival) LogOpen() {
 	party := v.party
 	v.d.replica.LogOpen(v.epoch, func() {
 		if v.d.arrival == v && v.party == party {
-			party.Logged(v.d.now())
+			party.Logged(v.d.agent.now())
 		}
 	})
 }

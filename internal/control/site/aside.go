@@ -54,7 +54,7 @@ func readAside(fs vfs.FS, dir, folder string) asideCopy {
 
 // asides is the keeper of what a node has set aside. It tells the ledger, and drops a copy once the doubt about it has ended.
 type asides struct {
-	*Agent
+	agent     *Agent
 	alarm     *loop.Alarm
 	kept      []asideCopy // by folder; replaced, never changed
 	moves     int         // how many folders have been added to kept
@@ -65,7 +65,7 @@ type asides struct {
 
 // openAsides blocks.
 func openAsides(a *Agent) (s *asides, err error) {
-	s = &asides{Agent: a}
+	s = &asides{agent: a}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.work)
 	if err := vfs.EnsureDir(a.cfg.FS, s.dir()); err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func openAsides(a *Agent) (s *asides, err error) {
 	return s, err
 }
 
-func (s *asides) dir() string { return path.Join(s.cfg.Dir, "aside") }
+func (s *asides) dir() string { return path.Join(s.agent.cfg.Dir, "aside") }
 
 func (s *asides) find(in []asideCopy, folder string) (int, bool) {
 	return slices.BinarySearchFunc(in, folder, func(c asideCopy, folder string) int { return cmp.Compare(c.folder, folder) })
@@ -82,7 +82,7 @@ func (s *asides) find(in []asideCopy, folder string) (int, bool) {
 
 // scan blocks.
 func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
-	folders, err := s.cfg.FS.List(s.dir())
+	folders, err := s.agent.cfg.FS.List(s.dir())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return known, err
 	}
@@ -90,7 +90,7 @@ func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
 		if i, ok := s.find(known, folder); ok {
 			found = append(found, known[i])
 		} else {
-			found = append(found, readAside(s.cfg.FS, s.dir(), folder))
+			found = append(found, readAside(s.agent.cfg.FS, s.dir(), folder))
 		}
 	}
 	return found, nil
@@ -99,7 +99,7 @@ func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
 // move sets a folder of desktops aside, durably, and returns nil if there is none. It blocks.
 // The copy is returned once it has moved, even with an error, after which the call must be repeated.
 func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (moved *asideCopy, err error) {
-	fs := s.cfg.FS
+	fs := s.agent.cfg.FS
 	if err := fs.MkdirAll(s.dir()); err != nil {
 		return nil, err
 	}
@@ -120,12 +120,12 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.desktopsDir()), fs.SyncDir(s.desktopsDir()), s.forget(dir))
+	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.agent.desktopsDir()), fs.SyncDir(s.agent.desktopsDir()), s.agent.forget(dir))
 }
 
 // add follows a move.
 func (s *asides) add(c asideCopy) {
-	s.cfg.Log.Warn("a copy of a desktop's disk has been set aside", "folder", path.Join(s.dir(), c.folder))
+	s.agent.cfg.Log.Warn("a copy of a desktop's disk has been set aside", "folder", path.Join(s.dir(), c.folder))
 	if i, ok := s.find(s.kept, c.folder); !ok {
 		s.kept = slices.Insert(slices.Clone(s.kept), i, c)
 	}
@@ -135,36 +135,36 @@ func (s *asides) add(c asideCopy) {
 
 // follow sets the alarm for as long as there is anything to look after.
 func (s *asides) follow() {
-	if s.joined != 0 && len(s.kept)+len(s.ledger.Asides) > 0 {
+	if s.agent.joined != 0 && len(s.kept)+len(s.agent.ledger.Asides) > 0 {
 		s.alarm.In(asideEvery)
 	}
 }
 
 func (s *asides) work() {
 	defer s.follow()
-	if !s.Current() {
+	if !s.agent.Current() {
 		return
 	}
-	if list := s.Aside(); !s.reporting && s.ledger.Version >= ledger.GuardedSince && !slices.Equal(list, s.ledger.Asides[s.cfg.Self.Node]) {
+	if list := s.agent.Aside(); !s.reporting && s.agent.ledger.Version >= ledger.GuardedSince && !slices.Equal(list, s.agent.ledger.Asides[s.agent.cfg.Self.Node]) {
 		s.reporting = true
-		s.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
+		s.agent.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
 	}
-	for _, c := range s.ledger.Unburied() {
-		proposeOnce(s.Agent, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
+	for _, c := range s.agent.ledger.Unburied() {
+		proposeOnce(s.agent, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
 	}
 	if s.busy {
 		return
 	}
 	drop := func() error { return nil }
 	if i := slices.IndexFunc(s.kept, s.spent); i >= 0 {
-		c, ended := s.kept[i], s.ledger.Ended(s.kept[i].Name, s.kept[i].ID)
+		c, ended := s.kept[i], s.agent.ledger.Ended(s.kept[i].Name, s.kept[i].ID)
 		s.dropping, drop = c.folder, func() error { return s.drop(c, ended) }
 	}
 	known, moves := s.kept, s.moves
 	var found []asideCopy
 	var err error
 	s.busy = true
-	s.cfg.Loop.Go(func() {
+	s.agent.cfg.Loop.Go(func() {
 		if err = drop(); err == nil {
 			found, err = s.scan(known)
 		}
@@ -179,29 +179,29 @@ func (s *asides) work() {
 
 // spent reports whether a copy may go: its desktop has ended, or it was damaged and the disk has been made good without it.
 func (s *asides) spent(c asideCopy) bool {
-	rec, self := s.ledger.Desktop(c.Name), s.cfg.Self.Node
+	rec, self := s.agent.ledger.Desktop(c.Name), s.agent.cfg.Self.Node
 	switch {
-	case s.ledger.Ended(c.Name, c.ID):
+	case s.agent.ledger.Ended(c.Name, c.ID):
 		return true
-	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.ledger.Orphaned(rec):
+	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.agent.ledger.Orphaned(rec):
 		return false
 	case rec.Presence == ledger.Away: // so it has moved with a whole disk, or this was no more than a standby
-		_, whole := s.Checkpoint(c.Name, c.ID)
+		_, whole := s.agent.Checkpoint(c.Name, c.ID)
 		return !c.standby || whole || !slices.Contains(rec.Copies(), self)
 	}
 	// A node that has no room for both copies cannot wait for a third replica.
-	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.ledger.Live(m) }))
-	return rec.Started && !rec.Rotten() && (live == ledger.Replication || live == ledger.Replication-1 && s.space.Short())
+	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.agent.ledger.Live(m) }))
+	return rec.Started && !rec.Rotten() && (live == ledger.Replication || live == ledger.Replication-1 && s.agent.space.Short())
 }
 
 // drop blocks. The private layer goes first, since only the label names it.
 func (s *asides) drop(c asideCopy, ended bool) error {
 	if l := c.label; ended && l != nil && l.Private && len(l.Layers) > 0 {
-		if err := s.cfg.Erase(ledger.Erasure{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID}, Layer: l.Layers[len(l.Layers)-1]}); err != nil {
+		if err := s.agent.cfg.Erase(ledger.Erasure{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID}, Layer: l.Layers[len(l.Layers)-1]}); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.cfg.FS.SyncDir(s.dir()))
+	return cmp.Or(s.agent.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.agent.cfg.FS.SyncDir(s.dir()))
 }
 
 func (s *asides) holds(e ledger.Erasure) bool {
@@ -211,8 +211,8 @@ func (s *asides) holds(e ledger.Erasure) bool {
 // holdsUp reports whether this node must yet drop a copy of a desktop, or tell the ledger of it, before it may answer for an erasure.
 func (s *asides) holdsUp(e ledger.Erasure) bool {
 	held := s.holds(e)
-	listed := slices.Contains(s.ledger.KeepingAside(e.Name, e.ID), s.cfg.Self.Node)
-	if held && s.ledger.Ended(e.Name, e.ID) || held != listed && s.ledger.Version >= ledger.GuardedSince {
+	listed := slices.Contains(s.agent.ledger.KeepingAside(e.Name, e.ID), s.agent.cfg.Self.Node)
+	if held && s.agent.ledger.Ended(e.Name, e.ID) || held != listed && s.agent.ledger.Version >= ledger.GuardedSince {
 		s.alarm.In(0)
 		return true
 	}

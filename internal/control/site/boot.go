@@ -39,13 +39,13 @@ type boot struct {
 func (d *desktop) syncBoot() {
 	rec := d.record
 	if rec.Overlap != 0 && d.waited != rec.Overlap { // L2
-		d.waited, d.bootAt = rec.Overlap, d.now().Add(consensus.Lease+leaseMargin)
+		d.waited, d.bootAt = rec.Overlap, d.agent.now().Add(consensus.Lease+leaseMargin)
 	}
 	if m := d.blank; m != nil && (m.Exited() || !d.mayHold(d.blankFor)) {
 		d.blank = nil
 		m.Kill()
 	}
-	if d.timeStall(); !rec.HostedBy(d.cfg.Self) || rec.Attempt != nil || d.resigning() {
+	if d.timeStall(); !rec.HostedBy(d.agent.cfg.Self) || rec.Attempt != nil || d.resigning() {
 		return
 	}
 	d.reportRot()
@@ -53,28 +53,28 @@ func (d *desktop) syncBoot() {
 	w := d.writer()
 	writable := w != nil && w.Term() == d.opened
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
-	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.joined
+	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.agent.joined
 	switch {
-	case d.machine != nil && d.machine.PoweredOff() && d.ledger.Version < ledger.PowerOffSince:
+	case d.machine != nil && d.machine.PoweredOff() && d.agent.ledger.Version < ledger.PowerOffSince:
 		d.machine.Kill() // and it boots again
 	case d.machine != nil && d.machine.PoweredOff():
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
-	case needsProcess && mayHaveRun && d.cfg.Stragglers > 0: // its process may be one of them
+	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers > 0: // its process may be one of them
 	case needsProcess && mayHaveRun:
 		reboot := ledger.Reboot{Name: d.name, Epoch: rec.Epoch, Cause: "its process ended"}
-		if rec.Term.Index < d.joined && !d.adopted {
-			reboot.Since = d.stopped
+		if rec.Term.Index < d.agent.joined && !d.adopted {
+			reboot.Since = d.agent.stopped
 		}
 		d.propose(reboot)
 	case rec.Started || d.creating:
-	case needsProcess && d.blank == nil && !d.ledger.CanRun(d.cfg.Self.Node, rec.Spec):
+	case needsProcess && d.blank == nil && !d.agent.ledger.CanRun(d.agent.cfg.Self.Node, rec.Spec):
 		d.propose(ledger.Reboot{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && d.blank == nil:
 		d.create()
 	case !writable:
 	case rec.Crowded:
 		d.yield()
-	case d.now() < d.bootAt && d.machine == nil:
+	case d.agent.now() < d.bootAt && d.machine == nil:
 		d.alarm.By(d.bootAt)
 	case needsProcess:
 		d.log.Info("booting", "epoch", rec.Epoch)
@@ -86,18 +86,18 @@ func (d *desktop) syncBoot() {
 }
 
 func (d *desktop) create() {
-	if d.now() < d.createAt {
+	if d.agent.now() < d.createAt {
 		d.alarm.By(d.createAt)
 		return
 	}
 	epoch := d.record.Epoch
 	d.creating = true
-	d.cfg.Boot(d.record, func(m guest.Control, err error) {
-		d.creating, d.trouble, d.createAt = false, err, d.now().Add(retryBoot)
+	d.agent.cfg.Boot(d.record, func(m guest.Control, err error) {
+		d.creating, d.trouble, d.createAt = false, err, d.agent.now().Add(retryBoot)
 		switch {
 		case err != nil:
 			d.log.Error("cannot boot the desktop", "error", err)
-		case d.desktops[d.name] != d:
+		case d.agent.desktops[d.name] != d:
 			m.Kill()
 		default:
 			d.blank, d.blankFor = m, epoch
@@ -114,15 +114,15 @@ func (d *desktop) yield() {
 		return // the next failover would have no quorum
 	}
 	if rec.Heir == "" && rec.Joining == "" {
-		nodes = append(nodes, slices.DeleteFunc(slices.Clone(d.cfg.Roster.Nodes(d.site())), func(n cluster.Node) bool {
-			return d.ledger.Nodes[n].Health != ledger.Up || slices.Contains(rec.Copies(), n)
+		nodes = append(nodes, slices.DeleteFunc(slices.Clone(d.agent.cfg.Roster.Nodes(d.agent.site())), func(n cluster.Node) bool {
+			return d.agent.ledger.Nodes[n].Health != ledger.Up || slices.Contains(rec.Copies(), n)
 		})...)
 	}
 	// A start waits for the heir that was chosen for it, since another node's free memory may be kept for a failover.
 	if rec.Heir != "" && !rec.Outage.Rebooted && !slices.Contains(rec.Shunned, rec.Heir) {
 		nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return n != rec.Heir })
 	}
-	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.ledger.CanBoot(n, rec) }); i >= 0 {
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n == rec.Heir || d.agent.ledger.CanBoot(n, rec) }); i >= 0 {
 		d.propose(ledger.Yield{Name: d.name, Epoch: rec.Epoch, To: nodes[i]})
 	}
 }

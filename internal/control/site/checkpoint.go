@@ -100,13 +100,13 @@ func (a *Agent) Adoption(latest ledger.Sighting) ledger.Adopt {
 }
 
 func (d *desktop) spreadCheckpoint(c ledger.Checkpoint) {
-	if d.ledger.Version < ledger.CheckpointsSince {
+	if d.agent.ledger.Version < ledger.CheckpointsSince {
 		return
 	}
 	d.checkpoints.want(c)
 	for _, node := range d.record.Copies() {
-		if node != d.cfg.Self.Node {
-			d.Send(node, Checkpoint{d.name, d.replicaID, c})
+		if node != d.agent.cfg.Self.Node {
+			d.agent.Send(node, Checkpoint{d.name, d.replicaID, c})
 		}
 	}
 }
@@ -130,13 +130,13 @@ func (d *desktop) noteDeparture(was *ledger.Desktop) {
 	k, rec := &d.checkpoints, d.record
 	switch a := rec.Attempt; {
 	case a == nil && !k.leaving.IsZero():
-		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && d.replica != nil && d.replica.Usable() && slices.Contains(was.Replicas, d.cfg.Self) {
+		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && d.replica != nil && d.replica.Usable() && slices.Contains(was.Replicas, d.agent.cfg.Self) {
 			d.spreadCheckpoint(was.Checkpoint(d.replica.Tree().Root(), k.leaving))
 		}
 		k.leaving = time.Time{}
-	case a == nil || a.Inbound() || a.From != d.cfg.Self || !k.leaving.IsZero():
-	case a.Index > d.joined:
-		k.leaving = d.cfg.Loop.Wall()
+	case a == nil || a.Inbound() || a.From != d.agent.cfg.Self || !k.leaving.IsZero():
+	case a.Index > d.agent.joined:
+		k.leaving = d.agent.cfg.Loop.Wall()
 	case rec.Pending() != nil: // an earlier daemon opened it
 		k.leaving = rec.Pending().Requested
 	}
@@ -144,10 +144,10 @@ func (d *desktop) noteDeparture(was *ledger.Desktop) {
 
 func (d *desktop) syncCheckpoint() {
 	k, rec := &d.checkpoints, d.record
-	if d.replica == nil || d.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), d.cfg.Self.Node) {
+	if d.replica == nil || d.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), d.agent.cfg.Self.Node) {
 		return
 	}
-	if k.wanted != nil && k.mark == nil && !d.ledger.Orphaned(rec) && d.replica.Holds(k.wanted.Root) {
+	if k.wanted != nil && k.mark == nil && !d.agent.ledger.Orphaned(rec) && d.replica.Holds(k.wanted.Root) {
 		k.mark = new(d.replica.Store().Mark())
 	}
 	switch {
@@ -158,7 +158,7 @@ func (d *desktop) syncCheckpoint() {
 		d.shelveCheckpoint()
 	case rec.Presence == ledger.Resident && k.kept != nil:
 		k.kept = nil
-		d.withCheckpoints(d.removeDurably, func(error) {})
+		d.withCheckpoints(d.agent.removeDurably, func(error) {})
 	case rec.Presence == ledger.Resident && k.wanted != nil && k.wanted.Epoch < rec.Epoch:
 		k.wanted, k.mark = nil, nil
 	case rec.Presence == ledger.Away && k.mark != nil:
@@ -171,7 +171,7 @@ func (d *desktop) withCheckpoints(work func(dir string) error, done func(error))
 	var err error
 	dir := d.checkpointsDir()
 	d.checkpoints.busy = true
-	d.cfg.Loop.Go(func() { err = work(dir) }, func() {
+	d.agent.cfg.Loop.Go(func() { err = work(dir) }, func() {
 		d.checkpoints.busy = false
 		done(err)
 		d.reconcile()
@@ -179,7 +179,7 @@ func (d *desktop) withCheckpoints(work func(dir string) error, done func(error))
 }
 
 func (d *desktop) checkpointsDir() string {
-	return path.Join(d.Dir(d.name, d.replicaID), "checkpoints")
+	return path.Join(d.agent.Dir(d.name, d.replicaID), "checkpoints")
 }
 
 func (d *desktop) keptDir() string {
@@ -193,7 +193,7 @@ func (d *desktop) pagesFor(m *manifest) int {
 
 // snapshotOpener returns a function, which blocks, that opens the checkpoint that is kept now and checks its root.
 func (d *desktop) snapshotOpener() func() (*store.Store, error) {
-	fs, dir, m := d.cfg.FS, d.keptDir(), *d.checkpoints.kept
+	fs, dir, m := d.agent.cfg.FS, d.keptDir(), *d.checkpoints.kept
 	pages := d.pagesFor(&m)
 	return func() (*store.Store, error) {
 		snapshot, err := store.OpenSnapshot(fs, dir, pages, m.End)
@@ -206,7 +206,7 @@ func (d *desktop) snapshotOpener() func() (*store.Store, error) {
 
 // loadCheckpoint finds the latest whose manifest is whole.
 func (d *desktop) loadCheckpoint() {
-	k, fs := &d.checkpoints, d.cfg.FS
+	k, fs := &d.checkpoints, d.agent.cfg.FS
 	var kept *manifest
 	var serial int
 	d.withCheckpoints(func(dir string) (err error) {
@@ -253,7 +253,7 @@ func (m *manifest) write(fs vfs.FS, dir string) error {
 
 // saveCheckpoint replaces the one that is kept, which stays until the new one is durable.
 func (d *desktop) saveCheckpoint() {
-	k, fs := &d.checkpoints, d.cfg.FS
+	k, fs := &d.checkpoints, d.agent.cfg.FS
 	wanted, mark, serial := k.wanted, *k.mark, k.serial+1
 	d.restoreMark(wanted)
 	if k.wanted, k.mark = nil, nil; k.kept != nil {
@@ -321,32 +321,32 @@ func (d *desktop) spoiltStandby() bool {
 
 // emptyStandby wipes the replica (D5), and keeps the checkpoint unless that shares the damage.
 func (d *desktop) emptyStandby() {
-	r, id, dir, keptDir := d.replica, d.replicaID, d.Dir(d.name, d.replicaID), d.keptDir()
+	r, id, dir, keptDir := d.replica, d.replicaID, d.agent.Dir(d.name, d.replicaID), d.keptDir()
 	var open func() (*store.Store, error)
 	if d.checkpoints.kept != nil {
 		open = d.snapshotOpener()
 	}
-	d.replica, d.unlisted, d.checkpoints, d.removing[dir] = nil, false, checkpoints{}, true
+	d.replica, d.unlisted, d.checkpoints, d.agent.removing[dir] = nil, false, checkpoints{}, true
 	wipe := func() error {
 		if open != nil {
 			if snapshot, err := open(); err == nil {
 				_ = snapshot.Close() // it was only read
 			} else if errors.Is(err, store.ErrDamaged) || errors.Is(err, errHashes) {
-				_ = d.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
+				_ = d.agent.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
 			}
 		}
-		return cmp.Or(d.forget(dir), store.Remove(d.cfg.FS, path.Join(dir, "disk")))
+		return cmp.Or(d.agent.forget(dir), store.Remove(d.agent.cfg.FS, path.Join(dir, "disk")))
 	}
 	var try func()
 	try = func() {
 		var err error
-		d.cfg.Loop.Go(func() { err = wipe() }, func() {
+		d.agent.cfg.Loop.Go(func() { err = wipe() }, func() {
 			if err != nil {
 				d.log.Error("cannot empty a damaged standby", "error", err)
-				d.cfg.Loop.After(retryRemoval, try)
+				d.agent.cfg.Loop.After(retryRemoval, try)
 				return
 			}
-			d.reopen(d.name, id)
+			d.agent.reopen(d.name, id)
 		})
 	}
 	r.Close(try)

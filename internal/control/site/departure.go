@@ -86,9 +86,9 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 
 // inStep returns this node and then the live replicas that its writer keeps up to date.
 func (d *desktop) inStep() []cluster.Member {
-	members := []cluster.Member{d.cfg.Self}
+	members := []cluster.Member{d.agent.cfg.Self}
 	for _, m := range d.writer().InStep() {
-		if d.ledger.Live(m) && slices.Contains(ledger.NodesOf(d.record.Replicas), m.Node) {
+		if d.agent.ledger.Live(m) && slices.Contains(ledger.NodesOf(d.record.Replicas), m.Node) {
 			members = append(members, m)
 		}
 	}
@@ -98,10 +98,10 @@ func (d *desktop) inStep() []cluster.Member {
 // Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
 func (p *Departure) Pause(trip time.Duration) bool {
 	defer p.d.reconcile()
-	if err := p.d.Steady(); err != nil {
+	if err := p.d.agent.Steady(); err != nil {
 		p.Abandon(err.Error())
 	}
-	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.now(), trip)
+	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.agent.now(), trip)
 }
 
 // Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.
@@ -130,10 +130,10 @@ const levelPoll = time.Millisecond
 
 // level reports whether, in a move inside the site, the replicas whose seals READY will count have every write (M4).
 func (p *Departure) level(w *replica.Writer) bool {
-	d, self := p.d, p.d.cfg.Self
+	d, self := p.d, p.d.agent.cfg.Self
 	a := d.record.Attempt
 	return !a.Inbound() || !slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool {
-		spared := m.Node != a.To && d.ledger.Ailing(m.Node) && !d.ledger.Ailing(self.Node)
+		spared := m.Node != a.To && d.agent.ledger.Ailing(m.Node) && !d.agent.ledger.Ailing(self.Node)
 		return m != self && !spared && !w.Level(m)
 	})
 }
@@ -159,10 +159,10 @@ func (d *desktop) syncDeparture() {
 	if p == nil {
 		return
 	}
-	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.cfg.Self {
+	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.agent.cfg.Self {
 		prepare := handoff.Prepare{ID: handoff.ID{Desktop: d.name, Epoch: a.Epoch}, DesktopID: rec.Spec.ID, Stopped: rec.Stopped, History: rec.History}
-		prepare.Pairs = d.ledger.Guarded()
-		p.epoch, p.source = a.Epoch, handoff.NewSource(d.now(), sourcePort{p}, a.To, prepare)
+		prepare.Pairs = d.agent.ledger.Guarded()
+		p.epoch, p.source = a.Epoch, handoff.NewSource(d.agent.now(), sourcePort{p}, a.To, prepare)
 		if p.reason != "" {
 			p.source.Abandon(p.reason)
 		}
@@ -172,18 +172,18 @@ func (d *desktop) syncDeparture() {
 	case !rec.Closed(p.epoch):
 		if rec.Revoked || d.machine == nil && !rec.Stopped {
 			p.source.Abandon("the desktop stopped running at the source")
-		} else if d.steadiness.ending && !p.frozen {
-			p.source.Abandon(d.Steady().Error())
+		} else if d.agent.steadiness.ending && !p.frozen {
+			p.source.Abandon(d.agent.Steady().Error())
 		}
 		p.syncDrain()
-		d.wake(p.source.Tick(d.now()))
+		d.wake(p.source.Tick(d.agent.now()))
 	case rec.Epoch == p.epoch || p.frozen && rec.Presence != ledger.Resident: // S4, perhaps with news of a later epoch
 		d.log.Info("moved away", "epoch", p.epoch, "site", rec.Site)
 		d.retire()
 		p.end(nil)
 	default:
-		if p.frozen && rec.HostedBy(d.cfg.Self) {
-			d.stalled(d.now().Sub(p.pausedAt), inDoubt)
+		if p.frozen && rec.HostedBy(d.agent.cfg.Self) {
+			d.stalled(d.agent.now().Sub(p.pausedAt), inDoubt)
 		}
 		if p.reason == "" {
 			p.reason = "the destination's ledger settled that the desktop had not moved"
@@ -202,14 +202,14 @@ func (d *desktop) wake(at clock.Time) {
 
 type sourcePort struct{ p *Departure }
 
-func (s sourcePort) Send(to cluster.Node, msg any) { s.p.d.Send(to, msg) }
+func (s sourcePort) Send(to cluster.Node, msg any) { s.p.d.agent.Send(to, msg) }
 func (s sourcePort) Released()                     { s.p.events.Released() }
 
 func (s sourcePort) Prepared(replicas []cluster.Member) { s.p.events.Prepared(s.p.epoch, replicas) }
 
 func (s sourcePort) Pause() {
 	p := s.p
-	if p.frozen, p.pausedAt = true, p.d.now(); p.d.machine != nil {
+	if p.frozen, p.pausedAt = true, p.d.agent.now(); p.d.machine != nil {
 		p.d.machine.Pause()
 	}
 	p.d.notePause()
@@ -219,9 +219,9 @@ func (s sourcePort) Stay(reason string, highest cluster.Epoch) {
 	p, d := s.p, s.p.d
 	d.log.Info("abandoned an attempt", "epoch", p.epoch, "paused", p.frozen, "reason", reason)
 	if p.frozen {
-		d.stalled(d.now().Sub(p.pausedAt), inDoubt)
+		d.stalled(d.agent.now().Sub(p.pausedAt), inDoubt)
 	}
 	p.frozen, p.reason, d.again = false, reason, true
-	d.Propose(ledger.Close{Name: d.name, Epoch: p.epoch, Highest: highest}, nil)
+	d.agent.Propose(ledger.Close{Name: d.name, Epoch: p.epoch, Highest: highest}, nil)
 	p.events.Abandoned()
 }

@@ -30,7 +30,7 @@ const (
 
 // A desktop is this node's part in one desktop.
 type desktop struct {
-	*Agent
+	agent  *Agent
 	name   string
 	log    *slog.Logger
 	alarm  *loop.Alarm
@@ -65,7 +65,7 @@ type desktop struct {
 func (a *Agent) desktop(name string) *desktop {
 	d := a.desktops[name]
 	if d == nil {
-		d = &desktop{Agent: a, name: name, log: a.cfg.Log.With("desktop", name), record: a.ledger.Desktop(name)}
+		d = &desktop{agent: a, name: name, log: a.cfg.Log.With("desktop", name), record: a.ledger.Desktop(name)}
 		d.alarm = loop.NewAlarm(a.cfg.Loop, d.reconcile)
 		a.desktops[name] = d
 	}
@@ -75,12 +75,12 @@ func (a *Agent) desktop(name string) *desktop {
 // reconcile brings the node into line with the ledger, and does whatever is due.
 // It may be called at any time, also by what it calls.
 func (d *desktop) reconcile() {
-	if d.again = true; d.reconciling || d.joined == 0 || d.desktops[d.name] != d {
+	if d.again = true; d.reconciling || d.agent.joined == 0 || d.agent.desktops[d.name] != d {
 		return
 	}
 	for d.reconciling = true; d.again; {
 		was := d.record
-		d.again, d.record = false, d.ledger.Desktop(d.name)
+		d.again, d.record = false, d.agent.ledger.Desktop(d.name)
 		d.syncMark()
 		d.noteDeparture(was)
 		d.syncDeparture()
@@ -97,12 +97,12 @@ func (d *desktop) reconcile() {
 	d.reconciling = false
 	d.enlist()
 	if r := d.replica; r != nil && r.Err() != nil && !r.Damaged() {
-		d.failing[d.name] = r.Err()
+		d.agent.failing[d.name] = r.Err()
 	} else {
-		delete(d.failing, d.name)
+		delete(d.agent.failing, d.name)
 	}
 	if d.replica == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
-		delete(d.desktops, d.name)
+		delete(d.agent.desktops, d.name)
 	}
 }
 
@@ -115,14 +115,14 @@ func (d *desktop) proposeThen(c ledger.Command, applied func()) {
 		return
 	}
 	d.proposing = true
-	d.Propose(c, func(err error) {
+	d.agent.Propose(c, func(err error) {
 		var wait time.Duration
 		if err != nil {
 			wait = retryProposal
 		} else {
 			applied()
 		}
-		d.cfg.Loop.After(wait, func() {
+		d.agent.cfg.Loop.After(wait, func() {
 			d.proposing = false
 			d.reconcile()
 		})
@@ -145,10 +145,10 @@ func SplitFolder(folder string) (name, id string) {
 
 func (d *desktop) syncReplica() {
 	rec := d.record
-	wanted := slices.Contains(rec.Copies(), d.cfg.Self.Node)
+	wanted := slices.Contains(rec.Copies(), d.agent.cfg.Self.Node)
 	switch {
 	case d.replica == nil:
-		if wanted && !d.removing[d.Dir(d.name, rec.Spec.ID)] {
+		if wanted && !d.agent.removing[d.agent.Dir(d.name, rec.Spec.ID)] {
 			d.openReplica()
 		}
 	case d.spoiltStandby():
@@ -158,18 +158,18 @@ func (d *desktop) syncReplica() {
 		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
 	case d.checkpoints.busy:
 	case d.replica.Damaged() || (!wanted || d.replicaID != rec.Spec.ID) && d.retiring == nil:
-		r, dir, doubt := d.replica, d.Dir(d.name, d.replicaID), ledger.Damaged
+		r, dir, doubt := d.replica, d.agent.Dir(d.name, d.replicaID), ledger.Damaged
 		if !wanted || d.replicaID != rec.Spec.ID {
-			doubt = d.ledger.Doubts(d.cfg.Self.Node, d.name, d.replicaID)
+			doubt = d.agent.ledger.Doubts(d.agent.cfg.Self.Node, d.name, d.replicaID)
 		}
-		d.replica, d.unlisted, d.label, d.checkpoints, d.removing[dir] = nil, false, nil, checkpoints{}, true
+		d.replica, d.unlisted, d.label, d.checkpoints, d.agent.removing[dir] = nil, false, nil, checkpoints{}, true
 		d.again = true
-		r.Close(func() { d.remove(rec, dir, doubt) })
+		r.Close(func() { d.agent.remove(rec, dir, doubt) })
 	case d.diskBytes != rec.Spec.DiskBytes && d.retiring == nil: // it has grown, and is opened again
-		r, dir := d.replica, d.Dir(d.name, d.replicaID)
-		d.replica, d.removing[dir] = nil, true
+		r, dir := d.replica, d.agent.Dir(d.name, d.replicaID)
+		d.replica, d.agent.removing[dir] = nil, true
 		id := d.replicaID
-		r.Close(func() { d.reopen(d.name, id) })
+		r.Close(func() { d.agent.reopen(d.name, id) })
 	}
 }
 
@@ -187,22 +187,22 @@ func (a *Agent) reopen(name, id string) {
 func (d *desktop) openReplica() {
 	d.replicaID, d.diskBytes = d.record.Spec.ID, d.record.Spec.DiskBytes
 	d.replica = replica.Open(replica.Config{
-		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.cfg.FS, Dir: path.Join(d.Dir(d.name, d.replicaID), "disk"),
-		Loop: d.cfg.Loop, Log: d.log, Send: d.Send, Copies: &d.copies, Tidying: &d.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
-		Spills: &d.spills, SpillDir: d.spillDir(d.Dir(d.name, d.replicaID)), MarkPath: d.markPath(d.Dir(d.name, d.replicaID)),
-		Unlist: func(done func(error)) { d.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
-		Hosted:  d.record.HostedBy(d.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.cfg.Self.Node,
+		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.agent.cfg.FS, Dir: path.Join(d.agent.Dir(d.name, d.replicaID), "disk"),
+		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copies, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
+		Spills: &d.agent.spills, SpillDir: d.agent.spillDir(d.agent.Dir(d.name, d.replicaID)), MarkPath: d.agent.markPath(d.agent.Dir(d.name, d.replicaID)),
+		Unlist: func(done func(error)) { d.agent.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
+		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,
 		Marked:  d.marked(),
-		Excuses: func() bool { return d.ledger.Guarded() && !d.othersLive() },
-		Room:    &d.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
+		Excuses: func() bool { return d.agent.ledger.Guarded() && !d.othersLive() },
+		Room:    &d.agent.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
 		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },
-		MaySpill: func() bool { return d.ledger.Version >= spillsSince },
+		MaySpill: func() bool { return d.agent.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.replicaFits() && d.record.MayWrite(m, term)
 		},
 		Forfeited: func(rot store.RotError) bool { return d.record.Forfeited && d.record.Rot == rot },
 		Others: func() []cluster.Node {
-			return slices.DeleteFunc(d.record.Copies(), func(n cluster.Node) bool { return n == d.cfg.Self.Node })
+			return slices.DeleteFunc(d.record.Copies(), func(n cluster.Node) bool { return n == d.agent.cfg.Self.Node })
 		},
 	})
 }
@@ -290,15 +290,15 @@ func (d *desktop) role() (term store.Term, standby, ok bool) {
 	switch rec := d.record; {
 	case d.arrived():
 		term = rec.Attempt.Term()
-	case rec.HostedBy(d.cfg.Self):
+	case rec.HostedBy(d.agent.cfg.Self):
 		term = rec.Term
-	case rec.KeptBy(d.cfg.Self) && !d.sealedOff():
+	case rec.KeptBy(d.agent.cfg.Self) && !d.sealedOff():
 		term, standby = rec.Term, true
 	default:
 		return term, false, false
 	}
 	// A daemon never goes on in its predecessor's term: peers may hold writes of it that this disk lacks.
-	term.Index = max(term.Index, d.joined)
+	term.Index = max(term.Index, d.agent.joined)
 	return term, standby, true
 }
 
@@ -317,7 +317,7 @@ func (d *desktop) syncWriter() {
 	term, standby, ok := d.role()
 	if d.writer() == nil {
 		d.replica.Resign()
-		if !ok || !d.replica.Usable() || !d.replicaFits() || d.record.HostedBy(d.cfg.Self) && !d.fitToHost() {
+		if !ok || !d.replica.Usable() || !d.replicaFits() || d.record.HostedBy(d.agent.cfg.Self) && !d.fitToHost() {
 			return
 		}
 		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.listWhole}, func(err error) {
@@ -340,15 +340,15 @@ func (d *desktop) peers() []replica.Peer {
 	}
 	// A node that has been given up is not probed for each of its copies, unless no other could acknowledge a write.
 	served := slices.ContainsFunc(listed, func(m cluster.Member) bool {
-		return m != d.cfg.Self && d.ledger.Live(m) && !slices.Contains(rec.Shunned, m.Node)
+		return m != d.agent.cfg.Self && d.agent.ledger.Live(m) && !slices.Contains(rec.Shunned, m.Node)
 	})
 	var peers []replica.Peer
 	for _, node := range nodes {
-		n := d.ledger.Nodes[node]
-		if node == d.cfg.Self.Node || n.Health == ledger.Lost || n.Health == ledger.Gone && served || n.Health != ledger.Up && rec.KeptBy(d.cfg.Self) && !d.arrived() {
+		n := d.agent.ledger.Nodes[node]
+		if node == d.agent.cfg.Self.Node || n.Health == ledger.Lost || n.Health == ledger.Gone && served || n.Health != ledger.Up && rec.KeptBy(d.agent.cfg.Self) && !d.arrived() {
 			continue
 		}
-		p := replica.Peer{Member: d.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Slow: d.ledger.Ailing(node), Replaces: node}
+		p := replica.Peer{Member: d.agent.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Slow: d.agent.ledger.Ailing(node), Replaces: node}
 		if p.Listed = slices.Contains(listed, p.Member); node == rec.Joining {
 			p.Replaces = rec.Leaving
 		}
@@ -359,11 +359,11 @@ func (d *desktop) peers() []replica.Peer {
 
 func (d *desktop) list(p replica.Peer, done func()) {
 	if d.record.Attempt != nil {
-		d.cfg.Loop.After(0, done)
+		d.agent.cfg.Loop.After(0, done)
 		return
 	}
 	c := ledger.List{Name: d.name, Term: d.record.Term, Unlistings: p.Unlistings, Member: p.Member, Replaces: p.Replaces}
-	d.Propose(c, func(error) { done() })
+	d.agent.Propose(c, func(error) { done() })
 }
 
 // attempted takes a message for one of this node's parties to an attempt.

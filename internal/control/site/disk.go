@@ -76,7 +76,7 @@ func (d *desktop) syncDisk() {
 		switch {
 		case r.epoch != d.owned() && !d.mayHold(r.epoch):
 			w = nil
-		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.Current():
+		case r.epoch != d.owned() || w == nil || w.Term() != d.opened || d.writesBlocked() || !d.agent.Current():
 			return
 		}
 		d.disk.held = d.disk.held[1:]

@@ -23,16 +23,16 @@ type doubt struct {
 
 // canvass asks the sites that have yet to answer, and lets the desktop stay once all have.
 func (e *task) canvass() {
-	q, dir := &e.settlement.doubt, e.ledger.Directory
+	q, dir := &e.settlement.doubt, e.agent.ledger.Directory
 	if q.search == 0 || q.view != dir.View {
-		others := slices.DeleteFunc(slices.Clone(dir.Sites), func(site cluster.Site) bool { return site == e.site() })
-		*q = doubt{view: dir.View, search: e.cfg.Rand.Uint64() | 1, silent: others, synced: map[cluster.Site]clock.Time{}}
+		others := slices.DeleteFunc(slices.Clone(dir.Sites), func(site cluster.Site) bool { return site == e.agent.site() })
+		*q = doubt{view: dir.View, search: e.agent.cfg.Rand.Uint64() | 1, silent: others, synced: map[cluster.Site]clock.Time{}}
 	}
 	for _, site := range q.silent {
 		if q.synced[site] == 0 && !slices.Contains(dir.Awaited, site) {
-			q.synced[site] = e.now()
+			q.synced[site] = e.agent.now()
 		}
-		e.sendSite(site, e.turn, Locate{Search: q.search, Seeker: e.cfg.Self.Node, Name: e.name})
+		e.agent.sendSite(site, e.turn, Locate{Search: q.search, Seeker: e.agent.cfg.Self.Node, Name: e.name})
 	}
 	if len(q.silent) == 0 {
 		e.propose(ledger.EndDoubt{Name: e.name, Epoch: e.record.Attempt.Epoch, View: q.view, Seen: q.latest})
@@ -41,15 +41,15 @@ func (e *task) canvass() {
 
 func (e *task) canvassed(by cluster.Site, l Located) {
 	q, a := &e.settlement.doubt, e.record.Attempt
-	if !e.ledger.Stranded(e.record) || l.Search != q.search || q.search == 0 {
+	if !e.agent.ledger.Stranded(e.record) || l.Search != q.search || q.search == 0 {
 		return
 	}
 	if l.Epoch > q.latest.Epoch {
 		q.latest = l.Sighting
 	}
 	// A site in protocol version 2 sends no view. Its part in the name sync says as much, once all its nodes' ledgers are that new.
-	settled := l.View == q.view && !l.Unsettled || l.View == 0 && q.synced[by] != 0 && e.now().Sub(q.synced[by]) > 2*consensus.Lease
-	if e.ledger.MovedOn(e.record, a.To.Site(), l.Sighting) {
+	settled := l.View == q.view && !l.Unsettled || l.View == 0 && q.synced[by] != 0 && e.agent.now().Sub(q.synced[by]) > 2*consensus.Lease
+	if e.agent.ledger.MovedOn(e.record, a.To.Site(), l.Sighting) {
 		e.propose(ledger.EndDoubt{Name: e.name, Epoch: a.Epoch, Seen: l.Sighting})
 	} else if settled {
 		q.silent = slices.DeleteFunc(q.silent, func(site cluster.Site) bool { return site == by })

@@ -54,12 +54,12 @@ func (a *Agent) read(from cluster.Node, r Read) {
 func (e *task) poll() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
-		*f = failover{read: readOf(e.record), began: e.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, heard: chimes{}, readAt: chimes{}}
+		*f = failover{read: readOf(e.record), began: e.agent.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, heard: chimes{}, readAt: chimes{}}
 	}
 	for _, r := range e.record.Replicas {
-		m := e.ledger.Member(r.Node)
-		if _, answered := f.positions[m]; !answered && e.ledger.Live(m) {
-			e.Send(r.Node, f.read)
+		m := e.agent.ledger.Member(r.Node)
+		if _, answered := f.positions[m]; !answered && e.agent.ledger.Live(m) {
+			e.agent.Send(r.Node, f.read)
 		}
 	}
 	e.assign()
@@ -91,14 +91,14 @@ func (e *task) assign() {
 	var answered []cluster.Member
 	awaited := false
 	for _, r := range rec.Replicas {
-		m := e.ledger.Member(r.Node)
-		if _, ok := f.positions[m]; e.ledger.Live(m) && ok {
+		m := e.agent.ledger.Member(r.Node)
+		if _, ok := f.positions[m]; e.agent.ledger.Live(m) && ok {
 			answered = append(answered, m)
-		} else if e.ledger.Live(m) {
+		} else if e.agent.ledger.Live(m) {
 			awaited = true
 		}
 	}
-	if len(answered) == 0 || awaited && e.now().Sub(f.began) < 3*taskRepeat {
+	if len(answered) == 0 || awaited && e.agent.now().Sub(f.began) < 3*taskRepeat {
 		return
 	}
 	heard := ledger.NodesOf(answered)
@@ -111,12 +111,12 @@ func (e *task) assign() {
 		if m.Node == rec.Heir {
 			return math.MaxInt64
 		}
-		return e.ledger.Free(m.Node)
+		return e.agent.ledger.Free(m.Node)
 	}
 	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
 	})
-	if e.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
+	if e.agent.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
 			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
@@ -136,7 +136,7 @@ func (f *failover) withoutStrays(rec *ledger.Desktop, answered []cluster.Member)
 
 // readSpoiled reports whether a replica has been read, and shows that it has gone back.
 func (e *task) readSpoiled(m cluster.Member) bool {
-	now := e.ledger.Member(m.Node)
+	now := e.agent.ledger.Member(m.Node)
 	p, read := e.failover.positions[now]
 	return read && now != m && (m.Incarnation == 0 || p.Compare(e.record.Floor) < 0 || e.failover.provenances[m.Node].Copied)
 }
@@ -144,7 +144,7 @@ func (e *task) readSpoiled(m cluster.Member) bool {
 // copies counts the replicas that have come back as copies of their files.
 func (e *task) copies() (count int) {
 	for _, m := range e.record.Replicas {
-		if e.ledger.Member(m.Node) != m && e.failover.provenances[m.Node].Copied {
+		if e.agent.ledger.Member(m.Node) != m && e.failover.provenances[m.Node].Copied {
 			count++
 		}
 	}
@@ -157,9 +157,9 @@ func (e *task) certainty() ledger.Certainty {
 	var listed, spoiled int
 	var sound []Provenance
 	for _, m := range rec.Replicas {
-		_, read := e.failover.positions[e.ledger.Member(m.Node)]
+		_, read := e.failover.positions[e.agent.ledger.Member(m.Node)]
 		switch {
-		case read && e.ledger.Member(m.Node) == m:
+		case read && e.agent.ledger.Member(m.Node) == m:
 			listed++
 		case !read || e.readSpoiled(m):
 			spoiled++

@@ -36,86 +36,88 @@ type report struct {
 
 // heardLost takes a node's word that a site, which may be this one, is lost. The proof may be empty.
 func (s *standing) heardLost(about cluster.Site, from cluster.Node, proof cluster.Proof) {
-	if s.ledger.LostSites[about] {
+	if s.agent.ledger.LostSites[about] {
 		return
 	}
 	r := s.reports[about]
 	if r == nil {
-		r = &report{standing: s, about: about, nonce: s.cfg.Rand.Uint64() | 1, due: s.now().Add(askFor)}
+		r = &report{standing: s, about: about, nonce: s.agent.cfg.Rand.Uint64() | 1, due: s.agent.now().Add(askFor)}
 		s.reports[about] = r
-		s.cfg.Loop.After(0, r.check)
-		s.cfg.Loop.After(2*tellEvery, r.expire)
+		s.agent.cfg.Loop.After(0, r.check)
+		s.agent.cfg.Loop.After(2*tellEvery, r.expire)
 	}
-	if r.heard = s.now(); !slices.Contains(r.by, from.Site()) {
+	if r.heard = s.agent.now(); !slices.Contains(r.by, from.Site()) {
 		r.by = append(r.by, from.Site())
 	}
 	switch {
 	case r.believed:
-	case s.cfg.Roster.Proves(proof, about):
+	case s.agent.cfg.Roster.Proves(proof, about):
 		r.proof = proof
 		r.believe()
-	case s.cfg.Roster.Emptied(about), len(r.by) > 1 && !r.needsProof():
+	case s.agent.cfg.Roster.Emptied(about), len(r.by) > 1 && !r.needsProof():
 		r.believe()
-	case about != s.site() && proof == cluster.Proof{}:
-		s.Send(from, Prove{about})
+	case about != s.agent.site() && proof == cluster.Proof{}:
+		s.agent.Send(from, Prove{about})
 	}
 }
 
 func (s *standing) prove(to cluster.Node, site cluster.Site) {
-	if proof, ok := s.ledger.LossProofs[site]; ok {
-		s.Send(to, Proven{site, proof})
+	if proof, ok := s.agent.ledger.LossProofs[site]; ok {
+		s.agent.Send(to, Proven{site, proof})
 	}
 }
 
 // missed reports whether any of the sites that another has lost is gone from the roster, and not yet lost here.
 // Nothing but a name sync would tell of it again, so that must not end yet.
 func (s *standing) missed(lost []cluster.Site) bool {
-	return slices.ContainsFunc(lost, func(site cluster.Site) bool { return s.cfg.Roster.Emptied(site) && !s.ledger.LostSites[site] })
+	return slices.ContainsFunc(lost, func(site cluster.Site) bool {
+		return s.agent.cfg.Roster.Emptied(site) && !s.agent.ledger.LostSites[site]
+	})
 }
 
-func (r *report) needsProof() bool { return r.cfg.Roster.NeedsProof(r.cfg.Loop.Wall()) }
+func (r *report) needsProof() bool { return r.agent.cfg.Roster.NeedsProof(r.agent.cfg.Loop.Wall()) }
 
 // expire keeps a report that is repeated and undecided, since that holds back the lease of a node that was away. Its roster may lack the key.
 func (r *report) expire() {
-	if r.denied || r.believed || r.now().Sub(r.heard) > tellEvery {
+	if r.denied || r.believed || r.agent.now().Sub(r.heard) > tellEvery {
 		delete(r.reports, r.about)
 	} else {
-		r.cfg.Loop.After(tellEvery, r.expire)
+		r.agent.cfg.Loop.After(tellEvery, r.expire)
 	}
 }
 
 // check asks those who could deny the report: the site that it is about, or if that is this one, the rest.
 func (r *report) check() {
 	witnesses := []cluster.Site{r.about}
-	if r.about == r.site() {
+	if r.about == r.agent.site() {
 		witnesses = slices.DeleteFunc(r.others(), func(site cluster.Site) bool { return slices.Contains(r.by, site) })
 	}
 	switch {
 	case r.denied || r.believed || r.needsProof():
-	case r.now() >= r.due || len(witnesses) == 0:
+	case r.agent.now() >= r.due || len(witnesses) == 0:
 		r.believe()
 	default:
 		r.askSome(witnesses, r.nonce)
-		r.cfg.Loop.After(askRepeat, r.check)
+		r.agent.cfg.Loop.After(askRepeat, r.check)
 	}
 }
 
 func (r *report) believe() {
-	if r.believed = true; r.about == r.site() {
+	if r.believed = true; r.about == r.agent.site() {
 		r.siteLost(r.by[0])
 		return
 	}
 	var c ledger.Command
 	switch {
-	case r.ledger.Guarded() && r.proof != cluster.Proof{}:
-		c = ledger.LoseSilentSite{Site: r.about, Look: r.Look(), Proof: r.proof}
-	case r.cfg.Roster.Emptied(r.about) && (r.ledger.Guarded() || !r.ledger.WaitsFor(r.about)): // also in a new ledger, which is in the first version
+	case r.agent.ledger.Guarded() && r.proof != cluster.Proof{}:
+		c = ledger.LoseSilentSite{Site: r.about, Look: r.agent.Look(), Proof: r.proof}
+	case r.agent.cfg.Roster.Emptied(r.about) && (r.agent.ledger.Guarded() || !r.agent.ledger.WaitsFor(r.about)): // also in a new ledger, which is in the first version
 		c = ledger.LoseSite{Site: r.about}
-	case r.ledger.MayHearOf(r.about):
+	case r.agent.ledger.MayHearOf(r.about):
 		c = ledger.LoseSite{Site: r.about, Hearsay: true}
 	default:
 		return
 	}
 	event := ledger.Event{Action: ledger.ActionSiteLost, Subject: string(r.about), Detail: "as an operator had told site " + string(r.by[0])}
-	r.Propose(ledger.Order{Command: c, Event: event}, nil)
+	r.agent.Propose(ledger.Order{Command: c, Event: event}, nil)
 }

@@ -40,11 +40,11 @@ func (d *desktop) ownDiskFails() bool {
 
 // waitsFor names what the desktop's requests wait for, if they do.
 func (d *desktop) waitsFor() string {
-	self, w := d.cfg.Self.Node, d.writer()
+	self, w := d.agent.cfg.Self.Node, d.writer()
 	switch {
 	case d.cramped():
 		return "room on the disk of " + string(self)
-	case d.now() < d.roomlessUntil:
+	case d.agent.now() < d.roomlessUntil:
 		return "room on the disks of its replicas"
 	case d.ownDiskFails():
 		return "the disk of " + string(self)
@@ -83,13 +83,13 @@ func (a *Agent) followHoldups() {
 // reportHoldup keeps the ledger up to date with what the desktop waits for.
 func (d *desktop) reportHoldup() {
 	cause := d.waitsFor()
-	if d.heldSince = d.since(d.heldSince, cause != ""); d.now().Sub(d.heldSince) < heldAfter {
+	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) < heldAfter {
 		return
 	}
 	if d.replica != nil && (d.replica.Hung() || d.replica.Unreadable()) {
-		d.holdups.urgent = true
+		d.agent.holdups.urgent = true
 	}
-	if cause != d.record.HeldUp() && d.ledger.Version >= ledger.GuardedSince {
+	if cause != d.record.HeldUp() && d.agent.ledger.Version >= ledger.GuardedSince {
 		d.propose(ledger.SetHoldup{Name: d.name, Holdup: ledger.Holdup{Epoch: d.record.Epoch, Cause: cause}})
 	}
 }
@@ -97,18 +97,18 @@ func (d *desktop) reportHoldup() {
 // noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.
 func (d *desktop) noteProgress() {
 	m := d.record.Pending()
-	if m == nil || m.Drain >= ledger.Replication || d.cfg.Remaining == nil {
+	if m == nil || m.Drain >= ledger.Replication || d.agent.cfg.Remaining == nil {
 		return
 	}
-	if left, ok := d.cfg.Remaining(d.name); ok && (m.ID != d.move || left < d.least) {
-		d.move, d.least, d.holdups.progressed = m.ID, left, d.now()
+	if left, ok := d.agent.cfg.Remaining(d.name); ok && (m.ID != d.move || left < d.least) {
+		d.move, d.least, d.agent.holdups.progressed = m.ID, left, d.agent.now()
 	}
 }
 
 // awaitsDrain reports whether the desktop may yet leave with its memory.
 func (d *desktop) awaitsDrain() bool {
-	at := d.holdups.progressed
-	return d.machine != nil && d.ledger.Draining(d.cfg.Self.Node) && at != 0 && d.now().Sub(at) < d.cfg.FailoverAfter
+	at := d.agent.holdups.progressed
+	return d.machine != nil && d.agent.ledger.Draining(d.agent.cfg.Self.Node) && at != 0 && d.agent.now().Sub(at) < d.agent.cfg.FailoverAfter
 }
 
 // sick reports whether the site should give up on this node's disk. One that is only too full, for others' desktops or for its ledger,

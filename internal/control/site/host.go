@@ -37,7 +37,7 @@ func (a *Agent) adopt() {
 
 // mayHold reports whether this node may lease a process that is bound to the epoch.
 func (d *desktop) mayHold(epoch cluster.Epoch) bool {
-	rec, self := d.record, d.cfg.Self
+	rec, self := d.record, d.agent.cfg.Self
 	if a := rec.Attempt; a.Inbound() && a.Replicas[0] == self {
 		return a.Epoch == epoch && !a.Revoked
 	}
@@ -49,7 +49,7 @@ func (d *desktop) owned() cluster.Epoch {
 	switch {
 	case d.arrived():
 		return d.record.Attempt.Epoch
-	case d.record.HostedBy(d.cfg.Self):
+	case d.record.HostedBy(d.agent.cfg.Self):
 		return d.record.Epoch
 	}
 	return 0
@@ -60,7 +60,7 @@ func (d *desktop) frozen() bool {
 	switch a, p := d.record.Attempt, d.departure; {
 	case a == nil:
 		return false
-	case a.From != d.cfg.Self:
+	case a.From != d.agent.cfg.Self:
 		return !d.arrived()
 	case p != nil && p.source != nil:
 		return p.frozen
@@ -73,13 +73,13 @@ func (d *desktop) frozen() bool {
 func (d *desktop) leasing() bool { return d.machine != nil || d.waiting() }
 
 func (d *desktop) waiting() bool {
-	return d.arrival != nil || len(d.disk.held) > 0 || d.machine == nil && d.record.Crowded && d.record.HostedBy(d.cfg.Self)
+	return d.arrival != nil || len(d.disk.held) > 0 || d.machine == nil && d.record.Crowded && d.record.HostedBy(d.agent.cfg.Self)
 }
 
 // enlist adds the desktop to the agent's lessees, if it should be one.
 func (d *desktop) enlist() {
 	if !d.enlisted && d.leasing() {
-		d.enlisted, d.lessees = true, append(d.lessees, d)
+		d.enlisted, d.agent.lessees = true, append(d.agent.lessees, d)
 	}
 }
 
@@ -90,7 +90,7 @@ func (d *desktop) renew(lapsed bool) {
 		if lapsed {
 			d.noteLapse()
 		}
-		m.Lease(d.lease)
+		m.Lease(d.agent.lease)
 	}
 	if d.waiting() {
 		d.reconcile()
@@ -100,7 +100,7 @@ func (d *desktop) renew(lapsed bool) {
 // noteLapse records the time for which the process has lacked a lease.
 func (d *desktop) noteLapse() {
 	if m := d.machine; m != nil && !m.Paused() {
-		d.stalled(d.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
+		d.stalled(d.agent.now().Sub(m.LeaseEnd()), "its node could not renew its lease")
 	}
 }
 
@@ -108,7 +108,7 @@ func (d *desktop) noteLapse() {
 func (d *desktop) bind(m guest.Control, epoch cluster.Epoch) {
 	d.machine, d.pausedBy = m, 0
 	m.SetEpoch(epoch)
-	m.Lease(d.lease)
+	m.Lease(d.agent.lease)
 }
 
 // retire lets the process of a desktop that has moved away end by itself.
@@ -119,8 +119,8 @@ func (d *desktop) retire() {
 	if d.retiring != nil {
 		d.retiring.Kill()
 	}
-	d.holdups.progressed = d.now()
-	d.retiring, d.machine, d.retireBy = d.machine, nil, d.now().Add(retireWithin)
+	d.agent.holdups.progressed = d.agent.now()
+	d.retiring, d.machine, d.retireBy = d.machine, nil, d.agent.now().Add(retireWithin)
 	d.retiring.Lease(0)
 	d.retiring.Retire()
 }
@@ -130,7 +130,7 @@ func (d *desktop) syncMachine() {
 	case m == nil:
 	case m.Exited():
 		d.retiring = nil
-	case d.now() >= d.retireBy:
+	case d.agent.now() >= d.retireBy:
 		m.Kill()
 	default:
 		d.alarm.By(d.retireBy)
@@ -144,10 +144,10 @@ func (d *desktop) syncMachine() {
 		m.Kill()
 		d.machine = nil
 	case m.Paused() && !d.frozen():
-		m.Lease(d.lease)
+		m.Lease(d.agent.lease)
 		m.Resume()
 		if d.pausedBy != 0 {
-			d.stalled(d.now().Sub(d.pausedBy), "its node's daemon restarted during a cutover")
+			d.stalled(d.agent.now().Sub(d.pausedBy), "its node's daemon restarted during a cutover")
 			d.pausedBy = 0
 		}
 	}

@@ -55,8 +55,8 @@ func (d *desktop) syncLabel() {
 		return
 	}
 	d.label = &Label{d.name, rec.User, rec.Spec}
-	if d.unlabelled = append(d.unlabelled, *d.label); len(d.unlabelled) == 1 {
-		d.writeLabels()
+	if d.agent.unlabelled = append(d.agent.unlabelled, *d.label); len(d.agent.unlabelled) == 1 {
+		d.agent.writeLabels()
 	}
 }
 

@@ -138,11 +138,11 @@ func (d *desktop) borrow(m manifest, lenders []cluster.Node, done func(error)) {
 	b := &borrowing{desktop: d, manifest: m, lenders: lenders, serial: k.serial + 1, done: done}
 	b.dir = path.Join(d.checkpointsDir(), strconv.Itoa(b.serial))
 	k.busy, k.borrowing = true, b
-	d.loans.borrowing++
+	d.agent.loans.borrowing++
 	pages := d.pagesFor(&m)
 	b.work(func() (err error) {
-		if err = d.cfg.FS.RemoveAll(b.dir); err == nil { // what a crash has left
-			b.draft, err = store.Open(d.cfg.FS, b.dir, pages)
+		if err = d.agent.cfg.FS.RemoveAll(b.dir); err == nil { // what a crash has left
+			b.draft, err = store.Open(d.agent.cfg.FS, b.dir, pages)
 		}
 		return err
 	}, func() { b.ask(0) })
@@ -151,7 +151,7 @@ func (d *desktop) borrow(m manifest, lenders []cluster.Node, done func(error)) {
 // work works on the draft off the loop, and goes on if it could.
 func (b *borrowing) work(work func() error, then func()) {
 	var err error
-	b.cfg.Loop.Go(func() { err = work() }, func() {
+	b.agent.cfg.Loop.Go(func() { err = work() }, func() {
 		if err != nil {
 			b.fail(err)
 		} else {
@@ -169,8 +169,8 @@ func (b *borrowing) ask(from page.Number) {
 	default:
 		q := &AskPart{b.name, b.replicaID, b.manifest.Checkpoint.Root, from}
 		b.awaited = q
-		b.Send(b.lenders[0], *q)
-		b.cfg.Loop.After(partPatience, func() {
+		b.agent.Send(b.lenders[0], *q)
+		b.agent.cfg.Loop.After(partPatience, func() {
 			if b.awaited == q {
 				b.came(b.lenders[0], Part{AskPart: *q})
 			}
@@ -218,21 +218,21 @@ func (b *borrowing) store(part Part) error {
 	if err := b.draft.Close(); err != nil {
 		return err
 	}
-	return b.manifest.commit(b.cfg.FS, b.dir)
+	return b.manifest.commit(b.agent.cfg.FS, b.dir)
 }
 
 func (b *borrowing) fail(err error) {
-	b.cfg.Loop.Go(func() {
+	b.agent.cfg.Loop.Go(func() {
 		if b.draft != nil {
 			_ = b.draft.Close() // it is of no use
 		}
-		err = errors.Join(err, b.cfg.FS.RemoveAll(b.dir))
+		err = errors.Join(err, b.agent.cfg.FS.RemoveAll(b.dir))
 	}, func() { b.end(err) })
 }
 
 func (b *borrowing) end(err error) {
 	b.checkpoints.busy, b.checkpoints.borrowing = false, nil
-	b.loans.borrowing--
+	b.agent.loans.borrowing--
 	b.done(err)
 	b.reconcile()
 }

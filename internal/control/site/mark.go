@@ -28,37 +28,37 @@ func (d *desktop) fitToHost() bool {
 		d.propose(ledger.Unlist{Name: d.name})
 		return false
 	}
-	return d.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.joined}, d.witnesses())
+	return d.agent.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
 }
 
 // witnesses returns the peers that a host's new daemon asks where they stand.
 func (d *desktop) witnesses() []cluster.Node {
 	return slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool {
-		health := d.ledger.Nodes[n].Health
-		return n == d.cfg.Self.Node || health == ledger.Lost || health >= ledger.Gone && !d.replica.Unmarked()
+		health := d.agent.ledger.Nodes[n].Health
+		return n == d.agent.cfg.Self.Node || health == ledger.Lost || health >= ledger.Gone && !d.replica.Unmarked()
 	})
 }
 
 // syncMark keeps a replica that cannot vouch for itself from answering a failover or a cutover's poll as a listed one.
 func (d *desktop) syncMark() {
-	if d.replica != nil && d.replica.Unmarked() && (!d.record.HostedBy(d.cfg.Self) || d.record.Attempt != nil) {
+	if d.replica != nil && d.replica.Unmarked() && (!d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt != nil) {
 		d.replica.Disown()
 	}
 }
 
 // marked reports whether an earlier daemon must have left a mark of the replica, which this one is opening as it joins.
 func (d *desktop) marked() bool {
-	rec, self := d.record, d.cfg.Self
-	return d.inherits && (slices.Contains(rec.Replicas, self) && rec.Floor != store.Position{} || rec.Attempt.Inbound() && slices.Contains(rec.Attempt.Replicas, self))
+	rec, self := d.record, d.agent.cfg.Self
+	return d.agent.inherits && (slices.Contains(rec.Replicas, self) && rec.Floor != store.Position{} || rec.Attempt.Inbound() && slices.Contains(rec.Attempt.Replicas, self))
 }
 
 // dispensable reports whether the site has given up on this node's disk, and the desktop does well without it. That the
 // ledger could record the first shows that the fault is not one that all nodes share, and that it has lasted for failover_after.
 func (d *desktop) dispensable() bool {
-	return d.ledger.Nodes[d.cfg.Self.Node].Health == ledger.Sick && !d.record.HostedBy(d.cfg.Self) && !d.record.Recovering() && d.othersLive()
+	return d.agent.ledger.Nodes[d.agent.cfg.Self.Node].Health == ledger.Sick && !d.record.HostedBy(d.agent.cfg.Self) && !d.record.Recovering() && d.othersLive()
 }
 
 // othersLive reports whether the other replicas are listed, on nodes that are up.
 func (d *desktop) othersLive() bool {
-	return len(d.record.Replicas) > 1 && !slices.ContainsFunc(d.record.Replicas, func(m cluster.Member) bool { return m.Node != d.cfg.Self.Node && !d.ledger.Live(m) })
+	return len(d.record.Replicas) > 1 && !slices.ContainsFunc(d.record.Replicas, func(m cluster.Member) bool { return m.Node != d.agent.cfg.Self.Node && !d.agent.ledger.Live(m) })
 }

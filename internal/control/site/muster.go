@@ -19,7 +19,7 @@ const (
 // The lost site will never tell of a move or an erasure, and the operator's command reaches only the sites that answer it.
 // Every node keeps the list, and the leader asks.
 type muster struct {
-	*Agent
+	agent   *Agent
 	alarm   *loop.Alarm
 	search  uint64
 	lost    int // sites, when it began
@@ -28,11 +28,11 @@ type muster struct {
 }
 
 func (m *muster) follow() {
-	if m.lost == len(m.ledger.LostSites) {
+	if m.lost == len(m.agent.ledger.LostSites) {
 		return
 	}
-	m.lost, m.search, m.pending = len(m.ledger.LostSites), m.cfg.Rand.Uint64()|1, map[string]bool{}
-	for name, d := range m.ledger.Desktops {
+	m.lost, m.search, m.pending = len(m.agent.ledger.LostSites), m.agent.cfg.Rand.Uint64()|1, map[string]bool{}
+	for name, d := range m.agent.ledger.Desktops {
 		if d.Presence == ledger.Away && len(d.Replicas) > 0 {
 			m.pending[name] = true
 		}
@@ -41,30 +41,30 @@ func (m *muster) follow() {
 }
 
 func (m *muster) ask() {
-	if len(m.pending) == 0 || m.joined == 0 {
+	if len(m.pending) == 0 || m.agent.joined == 0 {
 		return
 	}
 	m.alarm.In(musterEvery)
-	if _, leading := m.member.Leading(); !leading {
+	if _, leading := m.agent.member.Leading(); !leading {
 		return
 	}
 	names := slices.Sorted(maps.Keys(m.pending))
 	for range min(len(names), maxMustered) {
 		m.turn++
 		name := names[m.turn%len(names)]
-		m.sendSite(m.ledger.Registrar(name), m.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.cfg.Self.Node, Name: name})
+		m.agent.sendSite(m.agent.ledger.Registrar(name), m.agent.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.agent.cfg.Self.Node, Name: name})
 	}
 }
 
 func (m *muster) answered(by cluster.Site, l Located) {
 	// A site in protocol version 2 sends no view, and does not say whether its name sync has ended.
-	if synced := l.Grants && l.View == m.ledger.Directory.View || l.View == 0; !m.pending[l.Name] || by != m.ledger.Registrar(l.Name) || !synced {
+	if synced := l.Grants && l.View == m.agent.ledger.Directory.View || l.View == 0; !m.pending[l.Name] || by != m.agent.ledger.Registrar(l.Name) || !synced {
 		return
 	}
-	rec := m.ledger.Desktop(l.Name)
-	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.site() || l.Epoch <= rec.Epoch {
+	rec := m.agent.ledger.Desktop(l.Name)
+	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.agent.site() || l.Epoch <= rec.Epoch {
 		delete(m.pending, l.Name)
 	} else {
-		proposeOnce(m.Agent, ledger.Learn{Sighting: l.Sighting}, nil)
+		proposeOnce(m.agent, ledger.Learn{Sighting: l.Sighting}, nil)
 	}
 }

@@ -36,7 +36,7 @@ type (
 
 // A nameSync is the reading of other sites' rolls. Every node keeps the alarm, and the leader asks.
 type nameSync struct {
-	*Agent
+	agent *Agent
 	alarm *loop.Alarm
 	view  uint64
 	round uint64 // of the review
@@ -57,25 +57,25 @@ type rollCall struct {
 
 // follow starts a name sync that the ledger has begun, and forgets one that it has ended.
 func (m *nameSync) follow() {
-	switch dir := m.ledger.Directory; {
+	switch dir := m.agent.ledger.Directory; {
 	case len(dir.Awaited) == 0:
 		m.parts = nil
 	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
-		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.now(), map[cluster.Site]*rollCall{}
+		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.agent.now(), map[cluster.Site]*rollCall{}
 		m.alarm.In(0)
 	}
 }
 
 func (m *nameSync) repeat() {
-	if m.parts == nil || m.joined == 0 {
+	if m.parts == nil || m.agent.joined == 0 {
 		return
 	}
-	if _, leading := m.member.Leading(); leading && !m.ReviewAwaitsNode() {
-		for _, site := range m.ledger.Directory.Awaited {
+	if _, leading := m.agent.member.Leading(); leading && !m.agent.ReviewAwaitsNode() {
+		for _, site := range m.agent.ledger.Directory.Awaited {
 			m.ask(site)
 		}
 	}
-	m.alarm.In(backOff(m.now().Sub(m.began)))
+	m.alarm.In(backOff(m.agent.now().Sub(m.began)))
 }
 
 func (m *nameSync) ask(site cluster.Site) {
@@ -87,19 +87,19 @@ func (m *nameSync) ask(site cluster.Site) {
 	case call.search != 0:
 		m.inquire(site, call)
 	default:
-		m.sendSite(site, m.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.ledger.Lost(), m.round})
+		m.agent.sendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round})
 	}
 }
 
 // inquire asks a site about the next names in question, and records its answers once it has all.
 func (m *nameSync) inquire(site cluster.Site, call *rollCall) {
 	var roll []ledger.Sighting
-	names := m.ledger.InQuestion(call.after, maxRoll)
+	names := m.agent.ledger.InQuestion(call.after, maxRoll)
 	for _, name := range names {
 		if seen, ok := call.located[name]; ok {
 			roll = append(roll, seen)
 		} else {
-			m.sendSite(site, m.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.cfg.Self.Node, Name: name, After: math.MaxUint64})
+			m.agent.sendSite(site, m.agent.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.agent.cfg.Self.Node, Name: name, After: math.MaxUint64})
 		}
 	}
 	if len(roll) == len(names) {
@@ -122,29 +122,29 @@ func (m *nameSync) located(by cluster.Site, l Located) bool {
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
-	if !m.Current() {
+	if !m.agent.Current() {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.ledger.Directory.View, q.After, m.ledger.Lost(), q.Review}}
-	if q.View == answer.View && !m.ledger.Settling() && (q.Review == 0 || !m.ledger.Expecting(from.Site())) {
-		answer.Roll = m.ledger.Roll(from.Site(), q.After, maxRoll, q.Review != 0)
+	answer := NameList{ListNames: ListNames{m.agent.ledger.Directory.View, q.After, m.agent.ledger.Lost(), q.Review}}
+	if q.View == answer.View && !m.agent.ledger.Settling() && (q.Review == 0 || !m.agent.ledger.Expecting(from.Site())) {
+		answer.Roll = m.agent.ledger.Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
-	m.Send(from, answer)
+	m.agent.Send(from, answer)
 }
 
 func (m *nameSync) hearOfLosses(from cluster.Node, lost []cluster.Site) {
 	for _, site := range lost {
-		if site != m.site() {
-			m.standing.heardLost(site, from, cluster.Proof{})
+		if site != m.agent.site() {
+			m.agent.standing.heardLost(site, from, cluster.Proof{})
 		}
 	}
 }
 
 func (m *nameSync) answered(from cluster.Node, msg NameList) {
-	if m.hearOfLosses(from, msg.Lost); m.standing.missed(msg.Lost) {
+	if m.hearOfLosses(from, msg.Lost); m.agent.standing.missed(msg.Lost) {
 		return
 	}
 	site := from.Site()
@@ -161,15 +161,15 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighti
 	last := len(roll) < maxRoll
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy && !call.partial, Review: m.round}
 	if c.Review != 0 {
-		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.ledger.Concerns(site, seen) })
+		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.agent.ledger.Concerns(site, seen) })
 	}
 	call.proposing = true
-	m.Propose(c, func(err error) {
+	m.agent.Propose(c, func(err error) {
 		busy := c.Review != 0 && errors.Is(err, ledger.ErrBusy)
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
 		case last && call.partial:
-			*call = rollCall{busy: call.busy || busy, search: m.cfg.Rand.Uint64() | 1, located: map[string]ledger.Sighting{}}
+			*call = rollCall{busy: call.busy || busy, search: m.agent.cfg.Rand.Uint64() | 1, located: map[string]ledger.Sighting{}}
 			m.ask(site)
 		case last:
 			*call = rollCall{}

@@ -13,7 +13,7 @@ import (
 
 func (s sourcePort) Withdraw(reason string) {
 	s.p.reason = reason
-	proposeOnce(s.p.d.Agent, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
+	proposeOnce(s.p.d.agent, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
 }
 
 // testify adds to a replica's vote what its disk shows of the new host.
@@ -32,13 +32,13 @@ func (e *task) askSource(voter cluster.Member) {
 	if !slices.Contains(s.unsure, voter) {
 		s.unsure = append(s.unsure, voter)
 	}
-	if from := a.From.Node.Site(); e.ledger.LostSites[from] {
+	if from := a.From.Node.Site(); e.agent.ledger.LostSites[from] {
 		answered := ledger.NodesOf(e.withLost(slices.Concat(s.noes, s.unsure), a.Replicas))
 		if !slices.ContainsFunc(a.Replicas, func(m cluster.Member) bool { return !slices.Contains(answered, m.Node) }) {
 			e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
 		}
 	} else {
-		e.sendSite(from, e.turn, handoff.Doubt{ID: handoff.ID{Desktop: e.name, Epoch: a.Epoch}})
+		e.agent.sendSite(from, e.turn, handoff.Doubt{ID: handoff.ID{Desktop: e.name, Epoch: a.Epoch}})
 	}
 }
 

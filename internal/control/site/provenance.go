@@ -52,7 +52,7 @@ func (a *Agent) findOrigins(folders []string) (o origins) {
 }
 
 func (d *desktop) provenance() Provenance {
-	return Provenance{slices.Contains(d.origins.copied, Folder(d.name, d.replicaID)), d.stopped, d.origins.ran}
+	return Provenance{slices.Contains(d.agent.origins.copied, Folder(d.name, d.replicaID)), d.agent.stopped, d.agent.origins.ran}
 }
 
 // copied reports whether a desktop's folder has an imprint that does not fit. It blocks.

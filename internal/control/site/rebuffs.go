@@ -36,12 +36,12 @@ func (a *Agent) CrowdedOut(name string, since clock.Time) bool {
 // Unready says why this node has long been declining the desktop's attempts, if it still would. An error counts as one more.
 func (a *Agent) Unready(name string, sourcePairs bool) error {
 	d := a.desktops[name]
-	if d == nil || d.writer() == nil || d.rebuffs.last.Sub(d.rebuffs.first) < unreadyFor || d.now().Sub(d.rebuffs.last) > unreadyLapses {
+	if d == nil || d.writer() == nil || d.rebuffs.last.Sub(d.rebuffs.first) < unreadyFor || d.agent.now().Sub(d.rebuffs.last) > unreadyLapses {
 		return nil
 	}
 	err := d.mayPause(d.inStep(), sourcePairs)
 	if err != nil {
-		d.rebuffs.noteUnready(d.now())
+		d.rebuffs.noteUnready(d.agent.now())
 	}
 	return err
 }

@@ -29,7 +29,7 @@ var (
 
 // A survey finds out which of the site's nodes are left.
 type survey struct {
-	*Agent
+	agent   *Agent
 	present map[cluster.Member]bool
 	stepped clock.Time
 	steps   int
@@ -43,7 +43,7 @@ func (a *Agent) Survey(done func(*Recovery, error)) {
 		done(nil, fmt.Errorf("the survey of site %s was %w", a.site(), ledger.ErrStale))
 		return
 	}
-	a.survey = &survey{Agent: a, done: done}
+	a.survey = &survey{agent: a, done: done}
 	a.survey.step()
 }
 
@@ -54,17 +54,17 @@ func (s *survey) heard(from cluster.Member) {
 }
 
 func (s *survey) step() {
-	if s.present == nil || s.now().Sub(s.stepped) > surveyGap {
-		s.present, s.steps = map[cluster.Member]bool{s.cfg.Self: true}, 0
-		s.member.Survey()
+	if s.present == nil || s.agent.now().Sub(s.stepped) > surveyGap {
+		s.present, s.steps = map[cluster.Member]bool{s.agent.cfg.Self: true}, 0
+		s.agent.member.Survey()
 	}
-	if s.stepped, s.steps = s.now(), s.steps+1; s.steps <= surveySteps && !s.Current() {
-		s.cfg.Loop.After(surveyStep, s.step)
+	if s.stepped, s.steps = s.agent.now(), s.steps+1; s.steps <= surveySteps && !s.agent.Current() {
+		s.agent.cfg.Loop.After(surveyStep, s.step)
 		return
 	}
-	s.survey = nil
+	s.agent.survey = nil
 	s.done(s.plan())
-	s.member.EndSurvey()
+	s.agent.member.EndSurvey()
 }
 
 // A Recovery is a plan to go on with the nodes that have answered a survey.
@@ -80,20 +80,20 @@ type Recovery struct {
 }
 
 func (s *survey) plan() (*Recovery, error) {
-	survivors, silentVoters, voters := s.member.Survivors()
-	switch holder := s.member.Leaseholder(); {
-	case s.Current():
+	survivors, silentVoters, voters := s.agent.member.Survivors()
+	switch holder := s.agent.member.Leaseholder(); {
+	case s.agent.Current():
 		return nil, nil //nolint:nilnil // as documented
 	case holder != "":
-		return nil, fmt.Errorf("%s is in touch with a majority of site %s, so %w", holder, s.site(), ErrNoNeed)
-	case silentVoters == 0 && !s.Bereft():
-		return nil, fmt.Errorf("every voter of site %s answers, so %w", s.site(), ErrNoNeed)
+		return nil, fmt.Errorf("%s is in touch with a majority of site %s, so %w", holder, s.agent.site(), ErrNoNeed)
+	case silentVoters == 0 && !s.agent.Bereft():
+		return nil, fmt.Errorf("every voter of site %s answers, so %w", s.agent.site(), ErrNoNeed)
 	}
-	scratch := ledger.New(ledger.Config{Self: s.cfg.Self, Loop: s.cfg.Loop, Changed: func([]string) {}})
-	if err := s.member.Replay(scratch); err != nil {
+	scratch := ledger.New(ledger.Config{Self: s.agent.cfg.Self, Loop: s.agent.cfg.Loop, Changed: func([]string) {}})
+	if err := s.agent.member.Replay(scratch); err != nil {
 		return nil, err
 	}
-	silent := slices.DeleteFunc(s.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
+	silent := slices.DeleteFunc(s.agent.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
 		return slices.Contains(survivors, n) || scratch.LockedOut(n)
 	})
 	return &Recovery{ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, survivors, s.present, scratch.State}, nil

@@ -88,9 +88,9 @@ func (r *rollback) open(verify bool) {
 // read reads the snapshot off the loop, and goes on if it could.
 func (r *rollback) read(work func() error, then func()) {
 	var err error
-	r.cfg.Loop.Go(func() { err = work() }, func() {
-		if r.giveUp = r.now().Add(rollbackPatience); err != nil {
-			r.end(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s: %w", r.cfg.Self.Node, ErrNoCheckpoint, r.name, err))
+	r.agent.cfg.Loop.Go(func() { err = work() }, func() {
+		if r.giveUp = r.agent.now().Add(rollbackPatience); err != nil {
+			r.end(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s: %w", r.agent.cfg.Self.Node, ErrNoCheckpoint, r.name, err))
 		} else {
 			then()
 		}
@@ -99,7 +99,7 @@ func (r *rollback) read(work func() error, then func()) {
 
 func (r *rollback) current() bool {
 	rec := r.record
-	return r.ledger.Orphaned(rec) && rec.Recovery == nil && rec.KeptBy(r.cfg.Self) && rec.Term == r.term
+	return r.agent.ledger.Orphaned(rec) && rec.Recovery == nil && rec.KeptBy(r.agent.cfg.Self) && rec.Term == r.term
 }
 
 func (r *rollback) step() {
@@ -111,10 +111,10 @@ func (r *rollback) step() {
 	case ready && !r.writer().Copying() && len(r.level()) >= 2:
 		recovery := ledger.Recovery{Checkpoint: r.from, Floor: r.replica.Stamp().Position}
 		r.end(ledger.Recover{Sighting: r.record.Sighting(), Recovery: recovery, Term: r.term, Replicas: r.level()}, nil)
-	case r.now() >= r.giveUp:
-		r.end(ledger.Recover{}, fmt.Errorf("site %s %w that hold the disk of desktop %s", r.site(), ledger.ErrDegraded, r.name))
+	case r.agent.now() >= r.giveUp:
+		r.end(ledger.Recover{}, fmt.Errorf("site %s %w that hold the disk of desktop %s", r.agent.site(), ledger.ErrDegraded, r.name))
 	default:
-		r.cfg.Loop.After(rollbackPoll, r.step)
+		r.agent.cfg.Loop.After(rollbackPoll, r.step)
 	}
 }
 
@@ -131,7 +131,7 @@ func (r *rollback) write() {
 		return err
 	}, func() {
 		if w := r.writer(); w != nil && r.current() {
-			w.Write(blocks, false, func(error) { r.cfg.Loop.After(0, r.step) })
+			w.Write(blocks, false, func(error) { r.agent.cfg.Loop.After(0, r.step) })
 		} else {
 			r.step()
 		}

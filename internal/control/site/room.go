@@ -79,7 +79,7 @@ func (r *room) notePause() {
 func (d *desktop) fits(own ledger.Space, bytes int64) bool {
 	peerHas := func(test func(ledger.Space) bool) bool {
 		return slices.ContainsFunc(d.record.Replicas, func(m cluster.Member) bool {
-			return m.Node != d.cfg.Self.Node && test(d.ledger.Nodes[m.Node].Space)
+			return m.Node != d.agent.cfg.Self.Node && test(d.agent.ledger.Nodes[m.Node].Space)
 		})
 	}
 	ample := func(s ledger.Space) bool { return !s.Short() }
@@ -95,11 +95,11 @@ func (d *desktop) fits(own ledger.Space, bytes int64) bool {
 		return true
 	case peerHas(ample):
 		d.reconcile() // which ends the time of an earlier wait
-		d.crampedUntil = d.now().Add(time.Second)
+		d.crampedUntil = d.agent.now().Add(time.Second)
 	}
-	d.roomlessUntil = d.now().Add(time.Second)
+	d.roomlessUntil = d.agent.now().Add(time.Second)
 	return false
 }
 
 // cramped reports whether the desktop's writes would go on if a peer were its host.
-func (d *desktop) cramped() bool { return d.now() < d.crampedUntil }
+func (d *desktop) cramped() bool { return d.agent.now() < d.crampedUntil }

@@ -122,7 +122,7 @@ func (a *Agent) answer(q Locate) {
 
 // A search follows the sightings of a desktop, the highest epoch first, to the site that owns it.
 type search struct {
-	*Agent
+	agent      *Agent
 	query      Locate
 	done       func(Located, error)
 	registrars []cluster.Site
@@ -145,7 +145,7 @@ func (a *Agent) Vouch(name string, token pki.TokenID, done func(Located, error))
 		done(latest, nil)
 		return
 	}
-	s := &search{Agent: a, query: query, done: done, latest: latest, registrars: a.ledger.Registrars(name)}
+	s := &search{agent: a, query: query, done: done, latest: latest, registrars: a.ledger.Registrars(name)}
 	a.searches[query.Search] = s
 	s.repeat()
 }
@@ -153,23 +153,23 @@ func (a *Agent) Vouch(name string, token pki.TokenID, done func(Located, error))
 func (s *search) repeat() {
 	sites := s.registrars
 	switch s.turn++; {
-	case s.searches[s.query.Search] != s:
+	case s.agent.searches[s.query.Search] != s:
 		return
 	case s.turn > giveUpAfter && s.latest.Exists:
 		s.end(Located{}, fmt.Errorf("desktop %s was last seen at site %s, which %w", s.query.Name, s.latest.Site, ErrUnreachable))
 		return
 	case s.turn > giveUpAfter:
-		s.end(Located{}, fmt.Errorf("no site that answered has desktop %s, and site %s, which would know of it, %w", s.query.Name, s.ledger.Registrar(s.query.Name), ErrUnreachable))
+		s.end(Located{}, fmt.Errorf("no site that answered has desktop %s, and site %s, which would know of it, %w", s.query.Name, s.agent.ledger.Registrar(s.query.Name), ErrUnreachable))
 		return
 	case s.turn%askAllAfter == 0 && !s.informed:
-		sites = s.cfg.Roster.Sites()
+		sites = s.agent.cfg.Roster.Sites()
 	case s.latest.Exists && !slices.Contains(sites, s.latest.Site):
 		sites = append(slices.Clip(sites), s.latest.Site)
 	}
 	for _, site := range sites {
-		s.sendSite(site, s.turn+int(s.query.Search>>48), s.query)
+		s.agent.sendSite(site, s.turn+int(s.query.Search>>48), s.query)
 	}
-	s.cfg.Loop.After(locateRepeat*time.Duration(1+len(s.searches)/fewSearches), s.repeat)
+	s.agent.cfg.Loop.After(locateRepeat*time.Duration(1+len(s.agent.searches)/fewSearches), s.repeat)
 }
 
 func (s *search) answered(l Located) {
@@ -180,7 +180,7 @@ func (s *search) answered(l Located) {
 		s.end(l, nil)
 	case l.Final && !l.Deleted && l.Site == ledger.Nowhere:
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site has forgotten it or lost its replicas: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound))
-	case l.Final && !l.Deleted && s.ledger.LostSites[l.Site]:
+	case l.Final && !l.Deleted && s.agent.ledger.LostSites[l.Site]:
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound, l.Site, ledger.ErrLost))
 	case l.Final:
 		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
@@ -190,7 +190,7 @@ func (s *search) answered(l Located) {
 }
 
 func (s *search) end(l Located, err error) {
-	delete(s.searches, s.query.Search)
+	delete(s.agent.searches, s.query.Search)
 	s.done(l, err)
 }
 

@@ -27,27 +27,27 @@ func (e *task) settle(leading bool) {
 		return
 	}
 	if s.epoch != a.Epoch {
-		*s = settlement{epoch: a.Epoch, due: e.now().Add(handoff.SettleAfter)}
+		*s = settlement{epoch: a.Epoch, due: e.agent.now().Add(handoff.SettleAfter)}
 		// A host's new daemon cannot go on with the attempt, so nothing is gained by waiting (X2).
-		s.hurried = a.Index < e.joined && (a.From.Node == e.cfg.Self.Node || a.To == e.cfg.Self.Node)
+		s.hurried = a.Index < e.agent.joined && (a.From.Node == e.agent.cfg.Self.Node || a.To == e.agent.cfg.Self.Node)
 	}
 	id := handoff.ID{Desktop: e.name, Epoch: a.Epoch}
 	switch {
 	case !leading && !s.hurried:
 		return
-	case e.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
+	case e.agent.now() < s.due && !s.hurried && !a.Revoked && !e.record.Revoked:
 		e.alarm.By(s.due)
 		return
-	case !leading && !e.Current(): // no verdict could be committed
+	case !leading && !e.agent.Current(): // no verdict could be committed
 	case a.Inbound():
 		for _, r := range a.Replicas {
-			e.Send(r.Node, handoff.Poll{ID: id})
+			e.agent.Send(r.Node, handoff.Poll{ID: id})
 		}
 		e.tally() // no vote will come if every replica is lost
-	case e.ledger.Stranded(e.record):
+	case e.agent.ledger.Stranded(e.record):
 		e.canvass()
 	default:
-		e.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
+		e.agent.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}
 	e.alarm.In(taskRepeat)
 }

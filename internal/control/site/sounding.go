@@ -45,31 +45,31 @@ func (d *desktop) sound() {
 	w := d.writer()
 	d.inTouchSince = d.since(d.inTouchSince, d.peersInTouch())
 	waits := d.shunnedSince != 0 || w != nil && w.Waiting() >= time.Second && !d.ownDiskFails()
-	if !waits || d.now() < d.soundAt || d.ledger.Version < ledger.GuardedSince {
+	if !waits || d.agent.now() < d.soundAt || d.agent.ledger.Version < ledger.GuardedSince {
 		return
 	}
-	d.soundAt = d.now().Add(soundEvery)
+	d.soundAt = d.agent.now().Add(soundEvery)
 	if peers := d.otherReplicas(); len(peers) == 2 {
-		d.Send(peers[0], Sound{d.name, peers[1]})
-		d.Send(peers[1], Sound{d.name, peers[0]})
+		d.agent.Send(peers[0], Sound{d.name, peers[1]})
+		d.agent.Send(peers[1], Sound{d.name, peers[0]})
 	}
 }
 
 func (d *desktop) otherReplicas() []cluster.Node {
-	return slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool { return n == d.cfg.Self.Node })
+	return slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool { return n == d.agent.cfg.Self.Node })
 }
 
 // peersInTouch reports whether both peers have lately shown that they could take each other's writes.
 func (d *desktop) peersInTouch() bool {
 	peers := d.otherReplicas()
 	return len(peers) == 2 && !slices.ContainsFunc(peers, func(n cluster.Node) bool {
-		return d.soundedAt[n] == 0 || d.now().Sub(d.soundedAt[n]) > soundedFor
+		return d.soundedAt[n] == 0 || d.agent.now().Sub(d.soundedAt[n]) > soundedFor
 	})
 }
 
 // alone reports whether that has lasted, as it has not when a fault that all shared has just ended.
 func (d *desktop) alone() bool {
-	return d.inTouchSince != 0 && d.now().Sub(d.inTouchSince) >= max(soundedFor, d.cfg.FailoverAfter/2)
+	return d.inTouchSince != 0 && d.agent.now().Sub(d.inTouchSince) >= max(soundedFor, d.agent.cfg.FailoverAfter/2)
 }
 
 func (a *Agent) soundingCame(from cluster.Node, msg any) {

@@ -20,11 +20,15 @@ type stall struct {
 
 // timeStall runs whatever the node's role, so that a fault that has ended never counts towards a later one.
 func (d *desktop) timeStall() {
-	answering := func(m cluster.Member) bool { return m != d.cfg.Self && !slices.Contains(d.record.Shunned, m.Node) }
-	full := func(m cluster.Member) bool { return m.Node != d.cfg.Self.Node && d.ledger.Nodes[m.Node].Space.Short() } // and may yet be up
-	alone := d.cramped() || d.ownDiskFails() && !d.vitals.monitor.DisksAreOut()
+	answering := func(m cluster.Member) bool {
+		return m != d.agent.cfg.Self && !slices.Contains(d.record.Shunned, m.Node)
+	}
+	full := func(m cluster.Member) bool {
+		return m.Node != d.agent.cfg.Self.Node && d.agent.ledger.Nodes[m.Node].Space.Short()
+	} // and may yet be up
+	alone := d.cramped() || d.ownDiskFails() && !d.agent.vitals.monitor.DisksAreOut()
 	d.failingSince = d.since(d.failingSince, alone && !slices.ContainsFunc(d.record.Replicas, full))
-	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
+	d.shunnedSince = d.since(d.shunnedSince, d.record.HostedBy(d.agent.cfg.Self) && !slices.ContainsFunc(d.record.Replicas, answering))
 }
 
 // resigning gives the desktop up if this node cannot write its disk, and the peers could.
@@ -33,16 +37,16 @@ func (d *desktop) resigning() bool {
 	if d.sound(); !failing && d.shunning() {
 		return false
 	}
-	if slices.ContainsFunc(rec.Replicas, func(m cluster.Member) bool { return m != d.cfg.Self && !d.ledger.Live(m) }) {
+	if slices.ContainsFunc(rec.Replicas, func(m cluster.Member) bool { return m != d.agent.cfg.Self && !d.agent.ledger.Live(m) }) {
 		return false
 	}
 	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}
 	switch {
-	case failing && d.now().Sub(d.failingSince) >= d.cfg.FailoverAfter && !d.awaitsDrain():
-		resign.For = d.now().Sub(d.failingSince)
+	case failing && d.agent.now().Sub(d.failingSince) >= d.agent.cfg.FailoverAfter && !d.awaitsDrain():
+		resign.For = d.agent.now().Sub(d.failingSince)
 	case !failing && d.shunnedSince != 0 && rec.Joining == "" && (len(rec.Shunned) >= ledger.Replication || d.alone()):
 		// Spares are as silent as the peers, or the peers hear each other, so the fault is most likely this node's.
-		resign.For, resign.Isolated = d.now().Sub(d.shunnedSince)+d.cfg.FailoverAfter, true
+		resign.For, resign.Isolated = d.agent.now().Sub(d.shunnedSince)+d.agent.cfg.FailoverAfter, true
 	default:
 		return false
 	}
@@ -56,7 +60,7 @@ func (d *desktop) since(began clock.Time, holds bool) clock.Time {
 	case !holds:
 		return 0
 	case began == 0:
-		return d.now()
+		return d.agent.now()
 	}
 	return began
 }
@@ -64,16 +68,16 @@ func (d *desktop) since(began clock.Time, holds bool) clock.Time {
 // shunning tells the ledger of the nodes that are up and have long not answered this one. It reports whether the ledger has yet to hear.
 func (d *desktop) shunning() bool {
 	rec, w := d.record, d.writer()
-	if w == nil || !d.Current() {
+	if w == nil || !d.agent.Current() {
 		return len(rec.Shunned) > 0
 	}
 	var silent []cluster.Node
 	for peer, since := range w.Unanswered() {
-		patience := d.cfg.FailoverAfter
+		patience := d.agent.cfg.FailoverAfter
 		if peer.Node == rec.Joining && len(rec.Shunned) > 0 {
 			patience /= spareParts
 		}
-		if d.ledger.Live(peer) && d.now().Sub(max(since, d.leasedSince)) >= patience {
+		if d.agent.ledger.Live(peer) && d.agent.now().Sub(max(since, d.agent.leasedSince)) >= patience {
 			silent = append(silent, peer.Node)
 		}
 	}

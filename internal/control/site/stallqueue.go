@@ -49,11 +49,11 @@ func (d *desktop) stalled(length time.Duration, cause string) {
 	if length <= handoff.MaxFreeze {
 		return
 	}
-	d.stalls.add(ledger.RecordStall{Name: d.name, Length: length, Cause: cause, Ended: d.cfg.Loop.Wall()})
+	d.agent.stalls.add(ledger.RecordStall{Name: d.name, Length: length, Cause: cause, Ended: d.agent.cfg.Loop.Wall()})
 	if d.departure != nil || d.arrival != nil { // the record is about to change sites
-		d.recordStalls(d.name)
+		d.agent.recordStalls(d.name)
 	}
-	d.recordNextStalls()
+	d.agent.recordNextStalls()
 	if p := d.departure; p != nil && !p.frozen { // the attempt carries the history as it was, so the next one must
 		p.Abandon("the desktop has just stalled")
 	}

@@ -51,7 +51,7 @@ type (
 
 // standing holds a node's lease back until it knows that its site has not been declared lost, as far as it can.
 type standing struct {
-	*Agent
+	agent   *Agent
 	alarm   *loop.Alarm
 	nonce   uint64 // zero unless it is asking
 	giveUp  clock.Time
@@ -73,7 +73,7 @@ func newStanding(a *Agent) (*standing, error) {
 			return nil, err
 		}
 	}
-	s := &standing{Agent: a, reports: map[cluster.Site]*report{}, repeated: map[cluster.Site]clock.Time{}}
+	s := &standing{agent: a, reports: map[cluster.Site]*report{}, repeated: map[cluster.Site]clock.Time{}}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
 	return s, nil
 }
@@ -81,7 +81,7 @@ func newStanding(a *Agent) (*standing, error) {
 // allows reports whether the node may use a lease now. If not, it is offered again.
 func (s *standing) allows(until clock.Time) bool {
 	if s.nonce == 0 && !s.lost && s.wasAway() {
-		s.nonce, s.giveUp = s.cfg.Rand.Uint64()|1, s.now().Add(askFor)
+		s.nonce, s.giveUp = s.agent.cfg.Rand.Uint64()|1, s.agent.now().Add(askFor)
 		s.alarm.In(0)
 	}
 	if s.offered = until; s.nonce != 0 || s.lost {
@@ -93,11 +93,11 @@ func (s *standing) allows(until clock.Time) bool {
 }
 
 func (s *standing) wasAway() bool {
-	if s.sure != 0 && s.now() < s.sure || len(s.others()) == 0 ||
-		s.sure == 0 && slices.ContainsFunc(s.cfg.Adopted, func(m guest.Control) bool { return s.now() < m.LeaseEnd().Add(askAfter) }) {
+	if s.sure != 0 && s.agent.now() < s.sure || len(s.others()) == 0 ||
+		s.sure == 0 && slices.ContainsFunc(s.agent.cfg.Adopted, func(m guest.Control) bool { return s.agent.now() < m.LeaseEnd().Add(askAfter) }) {
 		return false
 	}
-	for _, d := range s.ledger.Desktops {
+	for _, d := range s.agent.ledger.Desktops {
 		if d.Presence == ledger.Resident {
 			return true
 		}
@@ -106,13 +106,13 @@ func (s *standing) wasAway() bool {
 }
 
 func (s *standing) others() []cluster.Site {
-	return slices.DeleteFunc(slices.Clone(s.cfg.Roster.Sites()), func(site cluster.Site) bool { return site == s.site() || s.ledger.LostSites[site] })
+	return slices.DeleteFunc(slices.Clone(s.agent.cfg.Roster.Sites()), func(site cluster.Site) bool { return site == s.agent.site() || s.agent.ledger.LostSites[site] })
 }
 
 func (s *standing) ask() {
-	switch r := s.reports[s.site()]; {
+	switch r := s.reports[s.agent.site()]; {
 	case s.nonce == 0 || s.lost:
-	case s.now() >= s.giveUp && (r == nil || r.denied):
+	case s.agent.now() >= s.giveUp && (r == nil || r.denied):
 		s.answered(s.nonce)
 	default:
 		s.askSome(s.others(), s.nonce)
@@ -121,8 +121,8 @@ func (s *standing) ask() {
 }
 
 func (s *standing) askSome(sites []cluster.Site, nonce uint64) {
-	for _, i := range s.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
-		s.sendSite(sites[i], s.cfg.Rand.IntN(1<<16), AmILost{nonce})
+	for _, i := range s.agent.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
+		s.agent.sendSite(sites[i], s.agent.cfg.Rand.IntN(1<<16), AmILost{nonce})
 	}
 }
 
@@ -131,26 +131,26 @@ func (s *standing) answered(nonce uint64) {
 		r.denied = r.denied || r.nonce == nonce
 	}
 	if nonce == s.nonce && nonce != 0 {
-		s.nonce, s.sure = 0, s.now().Add(askAfter)
-		s.leased(s.offered)
+		s.nonce, s.sure = 0, s.agent.now().Add(askAfter)
+		s.agent.leased(s.offered)
 	}
 }
 
 // tell reaches a lost site that was only cut off, and so never stopped.
 func (s *standing) tell() {
-	if _, leading := s.member.Leading(); !leading || len(s.ledger.LostSites) == 0 || s.now().Sub(s.told) < tellEvery {
+	if _, leading := s.agent.member.Leading(); !leading || len(s.agent.ledger.LostSites) == 0 || s.agent.now().Sub(s.told) < tellEvery {
 		return
 	}
-	s.told = s.now()
-	for _, site := range s.ledger.Lost() {
-		for _, node := range s.cfg.Roster.Nodes(site) {
-			s.Send(node, Lost{s.ledger.LossProofs[site]})
+	s.told = s.agent.now()
+	for _, site := range s.agent.ledger.Lost() {
+		for _, node := range s.agent.cfg.Roster.Nodes(site) {
+			s.agent.Send(node, Lost{s.agent.ledger.LossProofs[site]})
 		}
 	}
 }
 
 func (s *standing) siteLost(by cluster.Site) {
-	s.retire(lostFile, ErrSiteLost, fmt.Sprintf("site %s said that site %s has been declared lost", by, s.site()))
+	s.retire(lostFile, ErrSiteLost, fmt.Sprintf("site %s said that site %s has been declared lost", by, s.agent.site()))
 }
 
 func (s *standing) outlived(by cluster.Node) {
@@ -163,8 +163,8 @@ func (s *standing) retire(file string, reason error, news string) {
 		return
 	}
 	s.lost = true
-	s.halt()
+	s.agent.halt()
 	var err error
-	note := fmt.Appendf(nil, "At %s, %s.\n", s.cfg.Loop.Wall().UTC().Format(time.RFC3339), news)
-	s.cfg.Loop.Go(func() { err = vfs.WriteFile(s.cfg.LedgerFS, path.Join(s.cfg.Dir, file), note) }, func() { s.quit(errors.Join(reason, err)) })
+	note := fmt.Appendf(nil, "At %s, %s.\n", s.agent.cfg.Loop.Wall().UTC().Format(time.RFC3339), news)
+	s.agent.cfg.Loop.Go(func() { err = vfs.WriteFile(s.agent.cfg.LedgerFS, path.Join(s.agent.cfg.Dir, file), note) }, func() { s.agent.quit(errors.Join(reason, err)) })
 }

@@ -28,8 +28,8 @@ func (d *desktop) restoreMark(c *ledger.Checkpoint) {
 
 // shelveCheckpoint sets links to the checkpoint's files aside, and then lets it be replaced like any other.
 func (d *desktop) shelveCheckpoint() {
-	k, fs, rec, from := &d.checkpoints, d.cfg.FS, d.record, d.keptDir()
-	own := d.Dir(d.name, d.replicaID)
+	k, fs, rec, from := &d.checkpoints, d.agent.cfg.FS, d.record, d.keptDir()
+	own := d.agent.Dir(d.name, d.replicaID)
 	staged := path.Join(own, "shelving", path.Base(own))
 	m := *k.kept
 	m.Shelved = true
@@ -46,13 +46,13 @@ func (d *desktop) shelveCheckpoint() {
 		}
 		label := *rec
 		label.Spec.DiskBytes, label.User = max(m.DiskBytes, rec.Spec.DiskBytes), m.Checkpoint.Access.User
-		if moved, err = d.asides.move(staged, ledger.Later, &label); err != nil {
+		if moved, err = d.agent.asides.move(staged, ledger.Later, &label); err != nil {
 			return err
 		}
 		return m.write(fs, from)
 	}, func(err error) {
 		if moved != nil {
-			d.asides.add(*moved)
+			d.agent.asides.add(*moved)
 		}
 		if err == nil {
 			k.kept = &m
@@ -60,7 +60,7 @@ func (d *desktop) shelveCheckpoint() {
 		}
 		d.log.Error("cannot set aside a checkpoint that may be later than its desktop's disk, and will keep trying", "error", err)
 		k.busy = true
-		d.cfg.Loop.After(retryRemoval, func() {
+		d.agent.cfg.Loop.After(retryRemoval, func() {
 			k.busy = false
 			d.reconcile()
 		})

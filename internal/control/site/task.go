@@ -19,7 +19,7 @@ const (
 // A task is the work that a record asks of its site as a whole: settling an attempt,
 // a failover, and telling other sites. Every node tracks it, and the leader does it.
 type task struct {
-	*Agent
+	agent *Agent
 	name  string
 	alarm *loop.Alarm
 	turn  int // chooses the node that a message to a site goes to
@@ -40,7 +40,7 @@ func (a *Agent) runTask(name string) {
 		return
 	}
 	if e == nil {
-		e = &task{Agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
+		e = &task{agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
 		e.alarm = loop.NewAlarm(a.cfg.Loop, func() {
 			if a.tasks[name] == e {
 				a.runTask(name)
@@ -56,7 +56,7 @@ func (a *Agent) runTask(name string) {
 }
 
 func (e *task) run() {
-	_, leading := e.member.Leading()
+	_, leading := e.agent.member.Leading()
 	e.turn++
 	e.settle(leading)
 	if !leading {
@@ -68,20 +68,20 @@ func (e *task) run() {
 	}
 	e.askTwins()
 	for _, owed := range rec.Owed {
-		e.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
+		e.agent.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
 	}
 	for _, site := range rec.Tell {
 		if !rec.Held {
-			e.sendSite(site, e.turn, Notice{rec.News()})
+			e.agent.sendSite(site, e.turn, Notice{rec.News()})
 		}
 	}
-	for _, site := range e.ledger.ToAsk(rec) {
-		e.sendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
+	for _, site := range e.agent.ledger.ToAsk(rec) {
+		e.agent.sendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
 	}
-	if claim, ok := e.claim(e.name); ok {
-		e.sendSite(e.ledger.Registrar(e.name), e.turn, claim)
+	if claim, ok := e.agent.claim(e.name); ok {
+		e.agent.sendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)
 	}
-	e.alarm.In(backOff(e.now().Sub(e.since)))
+	e.alarm.In(backOff(e.agent.now().Sub(e.since)))
 }
 
 // backOff returns the time until the next repeat of a message that has been unanswered for so long.
@@ -93,14 +93,14 @@ func backOff(waited time.Duration) time.Duration {
 func (e *task) propose(c ledger.Command) {
 	if !e.proposing {
 		e.proposing = true
-		e.Propose(c, func(error) { e.proposing = false })
+		e.agent.Propose(c, func(error) { e.proposing = false })
 	}
 }
 
 // withLost adds the replicas that an operator has declared lost to those that have answered, as empty disks (X5).
 func (e *task) withLost(answered, replicas []cluster.Member) []cluster.Member {
 	for _, r := range replicas {
-		if e.ledger.LockedOut(r.Node) {
+		if e.agent.ledger.LockedOut(r.Node) {
 			answered = append(slices.Clip(answered), cluster.Member{Node: r.Node})
 		}
 	}

@@ -9,19 +9,19 @@ import (
 // askTwins asks each site that may have a twin of the desktop what it has (N6). A lost site has nothing.
 func (e *task) askTwins() {
 	if e.twinSearch == 0 && len(e.record.Twins) > 0 {
-		e.twinSearch = e.cfg.Rand.Uint64() | 1
+		e.twinSearch = e.agent.cfg.Rand.Uint64() | 1
 	}
 	for _, twin := range e.record.Twins {
-		if e.ledger.Vanished(twin.Site) {
+		if e.agent.ledger.Vanished(twin.Site) {
 			e.settleTwin(ledger.SettleTwin{By: twin.Site, Sighting: ledger.Sighting{Name: e.name}})
 		} else if e.record.Attempt == nil {
-			e.sendSite(twin.Site, e.turn, Locate{Search: e.twinSearch, Seeker: e.cfg.Self.Node, Name: e.name, After: math.MaxUint64, Twin: e.record.Sighting().Epoch})
+			e.agent.sendSite(twin.Site, e.turn, Locate{Search: e.twinSearch, Seeker: e.agent.cfg.Self.Node, Name: e.name, After: math.MaxUint64, Twin: e.record.Sighting().Epoch})
 		}
 	}
 }
 
 func (e *task) settleTwin(c ledger.SettleTwin) {
-	if c.Decides(e.ledger.State) {
+	if c.Decides(e.agent.ledger.State) {
 		e.propose(c)
 	}
 }

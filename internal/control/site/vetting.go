@@ -89,7 +89,7 @@ func (a *Agent) dispatchStandby(from cluster.Node, msg any) {
 // standsBy reports whether this node has a replica of the standby of the desktop with that ID, and is meant to.
 func (d *desktop) standsBy(id string) bool {
 	rec := d.record
-	return d.replica != nil && d.replicaID == id && rec.Spec.ID == id && rec.Presence == ledger.Away && slices.Contains(rec.Copies(), d.cfg.Self.Node)
+	return d.replica != nil && d.replicaID == id && rec.Spec.ID == id && rec.Presence == ledger.Away && slices.Contains(rec.Copies(), d.agent.cfg.Self.Node)
 }
 
 // obtain starts to get a checkpoint, unless this is a bad time. The keeper asks again.
@@ -99,10 +99,10 @@ func (d *desktop) obtain(m manifest, lenders []cluster.Node) {
 	case d.replica.Holds(m.Checkpoint.Root) && m.DiskBytes <= d.diskBytes: // which takes no space
 		k.wanted, k.mark = &m.Checkpoint, new(d.replica.Store().Mark())
 		d.reconcile()
-	case d.now() >= k.borrowAgain && d.loans.borrowing < maxBorrowing:
+	case d.agent.now() >= k.borrowAgain && d.agent.loans.borrowing < maxBorrowing:
 		d.borrow(m, lenders, func(err error) {
 			if err != nil && !errors.Is(err, ledger.ErrStale) {
-				k.borrowAgain = d.now().Add(retryBorrowing)
+				k.borrowAgain = d.agent.now().Add(retryBorrowing)
 				d.log.Warn("cannot copy the standby's checkpoint from another node yet", "error", err)
 			}
 		})
@@ -121,12 +121,12 @@ type vetting struct {
 
 // listWhole is list, but first makes sure that a standby's peer has more than the blocks.
 func (d *desktop) listWhole(p replica.Peer, done func()) {
-	if !d.ledger.KeepsWhole(d.record) {
+	if !d.agent.ledger.KeepsWhole(d.record) {
 		d.list(p, done)
 		return
 	}
 	term := d.record.Term
-	v := &vetting{desktop: d, question: AskKept{d.name, d.replicaID, d.cfg.Rand.Uint64()}, peer: p, answers: map[cluster.Node]Kept{}, done: func(fit bool) {
+	v := &vetting{desktop: d, question: AskKept{d.name, d.replicaID, d.agent.cfg.Rand.Uint64()}, peer: p, answers: map[cluster.Node]Kept{}, done: func(fit bool) {
 		if fit && d.record.Term == term {
 			d.list(p, done)
 		} else {
@@ -135,12 +135,12 @@ func (d *desktop) listWhole(p replica.Peer, done func()) {
 	}}
 	d.checkpoints.vetting = v
 	for _, node := range d.record.Copies() {
-		if health := d.ledger.Nodes[node].Health; health == ledger.Up || health == ledger.Sick {
+		if health := d.agent.ledger.Nodes[node].Health; health == ledger.Up || health == ledger.Sick {
 			v.awaited = append(v.awaited, node)
-			d.Send(node, v.question)
+			d.agent.Send(node, v.question)
 		}
 	}
-	d.cfg.Loop.After(vetPatience, v.end)
+	d.agent.cfg.Loop.After(vetPatience, v.end)
 }
 
 func (v *vetting) heard(from cluster.Node, kept Kept) {
@@ -172,7 +172,7 @@ func (v *vetting) judge() bool {
 	case !replacing && (own.manifest() != nil || own.Failed): // no copy is given up for it
 		return true
 	case !own.manifest().covers(best):
-		v.Send(node, Borrow{v.name, v.question.ID, *best, lenders})
+		v.agent.Send(node, Borrow{v.name, v.question.ID, *best, lenders})
 		return false
 	case !replacing:
 		return true
@@ -182,11 +182,11 @@ func (v *vetting) judge() bool {
 	if heard {
 		return own.Layers || !old.Layers
 	}
-	state := v.ledger
+	state := v.agent.ledger
 	if state.Nodes[leaving].Health == ledger.Up && !state.Failing(leaving) {
 		return false
 	}
-	coming := v.asked.epoch != 0 && v.now().Sub(v.asked.since) < comingFor // so it is not lost, and its move waits for a third replica
+	coming := v.asked.epoch != 0 && v.agent.now().Sub(v.asked.since) < comingFor // so it is not lost, and its move waits for a third replica
 	return best != nil && own.Layers || coming || state.LockedOut(leaving) || state.Removing(leaving)
 }
 

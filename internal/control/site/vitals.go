@@ -20,7 +20,7 @@ import (
 
 // vitals connects the node's health monitor to its ledger.
 type vitals struct {
-	*Agent
+	agent       *Agent
 	monitor     *health.Monitor
 	proposing   bool
 	probeFailed atomic.Bool
@@ -29,7 +29,7 @@ type vitals struct {
 }
 
 func startVitals(a *Agent) *vitals {
-	v := &vitals{Agent: a}
+	v := &vitals{agent: a}
 	if !a.stopped.IsZero() { // in case this daemon stops before it has joined
 		v.leasedAt.Store(a.stopped.Add(-health.ProbedWithin).UnixNano())
 	}
@@ -45,13 +45,13 @@ func startVitals(a *Agent) *vitals {
 const checkEvery, checkAtOnce = time.Second, 16
 
 func (v *vitals) check() {
-	v.cfg.Loop.After(checkEvery, v.check)
+	v.agent.cfg.Loop.After(checkEvery, v.check)
 	if len(v.unchecked) == 0 {
-		v.unchecked = slices.Sorted(maps.Keys(v.desktops))
+		v.unchecked = slices.Sorted(maps.Keys(v.agent.desktops))
 	}
 	count := min(len(v.unchecked), checkAtOnce)
 	for _, name := range v.unchecked[:count] {
-		if r := v.Replica(name); r != nil {
+		if r := v.agent.Replica(name); r != nil {
 			r.Check()
 		}
 	}
@@ -60,13 +60,13 @@ func (v *vitals) check() {
 
 // partners returns the next nodes in the site's order that are well.
 func (v *vitals) partners() []cluster.Node {
-	if v.ledger.Version < ledger.AilmentsSince {
+	if v.agent.ledger.Version < ledger.AilmentsSince {
 		return nil
 	}
-	nodes := v.cfg.Roster.Nodes(v.site())
-	i := slices.Index(nodes, v.cfg.Self.Node)
+	nodes := v.agent.cfg.Roster.Nodes(v.agent.site())
+	i := slices.Index(nodes, v.agent.cfg.Self.Node)
 	nodes = slices.DeleteFunc(slices.Concat(nodes[i+1:], nodes[:max(i, 0)]), func(n cluster.Node) bool {
-		return v.ledger.Nodes[n].Health != ledger.Up || v.ledger.Ailing(n)
+		return v.agent.ledger.Nodes[n].Health != ledger.Up || v.agent.ledger.Ailing(n)
 	})
 	return nodes[:min(len(nodes), health.Partners)]
 }
@@ -94,18 +94,18 @@ func diskWorks(cfg Config) bool {
 
 // sync blocks. A disk that fails is reported by those who need it.
 func (v *vitals) sync() {
-	name := probePath(v.cfg.Dir)
-	f, err := v.cfg.FS.Open(name)
+	name := probePath(v.agent.cfg.Dir)
+	f, err := v.agent.cfg.FS.Open(name)
 	if err != nil {
-		if f, err = v.cfg.FS.Create(name); err != nil {
+		if f, err = v.agent.cfg.FS.Create(name); err != nil {
 			return
 		}
-		_ = v.cfg.FS.SyncDir(v.cfg.Dir)
+		_ = v.agent.cfg.FS.SyncDir(v.agent.cfg.Dir)
 	}
 	defer f.Close()
 	content := make([]byte, page.Size)
 	binary.LittleEndian.PutUint64(content, uint64(v.leasedAt.Load()))
-	binary.LittleEndian.PutUint64(content[probeRan:], uint64(v.cfg.Loop.Wall().UnixNano()))
+	binary.LittleEndian.PutUint64(content[probeRan:], uint64(v.agent.cfg.Loop.Wall().UnixNano()))
 	if _, err = f.WriteAt(content, 0); err == nil {
 		_, err = f.ReadAt(content, 0)
 	}
@@ -113,7 +113,7 @@ func (v *vitals) sync() {
 }
 
 func (v *vitals) waiting() (longest time.Duration) {
-	for _, d := range v.desktops {
+	for _, d := range v.agent.desktops {
 		if d.replica != nil {
 			longest = max(longest, d.replica.Waiting())
 		}
@@ -122,34 +122,34 @@ func (v *vitals) waiting() (longest time.Duration) {
 }
 
 func (v *vitals) report(ailment ledger.Ailment) {
-	if v.Current() {
-		v.leasedAt.Store(v.cfg.Loop.Wall().UnixNano())
+	if v.agent.Current() {
+		v.leasedAt.Store(v.agent.cfg.Loop.Wall().UnixNano())
 	}
-	if v.joined == 0 || v.ledger.Version < ledger.AilmentsSince {
+	if v.agent.joined == 0 || v.agent.ledger.Version < ledger.AilmentsSince {
 		return
 	}
-	self := v.cfg.Self.Node
-	if v.followHoldups(); ailment.Cause != ledger.SlowDisk || ailment.Shared {
-		v.holdups.urgent = false
-	} else if v.holdups.urgent {
+	self := v.agent.cfg.Self.Node
+	if v.agent.followHoldups(); ailment.Cause != ledger.SlowDisk || ailment.Shared {
+		v.agent.holdups.urgent = false
+	} else if v.agent.holdups.urgent {
 		ailment.Lasting = true
 	}
-	if !v.proposing && ailment != v.ledger.Nodes[self].Ailment {
+	if !v.proposing && ailment != v.agent.ledger.Nodes[self].Ailment {
 		if ailment.Cause == "" {
-			v.cfg.Log.Info("this node has recovered")
+			v.agent.cfg.Log.Info("this node has recovered")
 		} else {
-			v.cfg.Log.Warn("this node is ailing", "cause", ailment.Cause, "reading", ailment.Reading, "shared", ailment.Shared, "lasting", ailment.Lasting)
+			v.agent.cfg.Log.Warn("this node is ailing", "cause", ailment.Cause, "reading", ailment.Reading, "shared", ailment.Shared, "lasting", ailment.Lasting)
 		}
 		v.proposing = true
-		v.Propose(ledger.SetAilment{Ailment: ailment}, func(error) { v.proposing = false })
+		v.agent.Propose(ledger.SetAilment{Ailment: ailment}, func(error) { v.proposing = false })
 	}
 	// Every lease and every entry waits for the leader's port and processor. None waits for its disk.
 	// It stays while it is timing a silent node, so as not to put off that node's failover.
 	if ailment.Cause != "" && !ailment.Shared && !ailment.OfDisk() {
-		nodes := v.cfg.Roster.Nodes(v.site())
-		timing := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n != self && v.ledger.Nodes[n].Health == ledger.Down })
-		if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n != self && v.orderRunner.mayLead(n) }); i >= 0 && !timing {
-			v.member.HandOver(nodes[i])
+		nodes := v.agent.cfg.Roster.Nodes(v.agent.site())
+		timing := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n != self && v.agent.ledger.Nodes[n].Health == ledger.Down })
+		if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n != self && v.agent.orderRunner.mayLead(n) }); i >= 0 && !timing {
+			v.agent.member.HandOver(nodes[i])
 		}
 	}
 }
