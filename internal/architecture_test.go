@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -38,7 +39,7 @@ func (listed table) place(pkg string) int {
 
 func TestImportsPointDownTheTable(t *testing.T) {
 	listed := readTable(t)
-	assert.LessOrEqual(t, len(listed), 12)
+	assert.LessOrEqual(t, len(listed), 13)
 	for _, folder := range listed {
 		assert.DirExists(t, folder)
 	}
@@ -75,5 +76,17 @@ func TestThePolicyHasNoClockSocketOrGoroutine(t *testing.T) {
 		if !strings.HasSuffix(file, "_test.go") {
 			assert.Empty(t, impure.FindAllString(string(source), -1), file)
 		}
+	}
+}
+
+// Users have laptops. Compiling for them takes minutes from a cold cache, so this only resolves the imports, and portable_test.go compiles.
+func TestTheUsersSideImportsNoneOfANode(t *testing.T) {
+	for _, system := range []string{"windows", "darwin"} {
+		list := exec.CommandContext(t.Context(), "go", "list", "-deps", "./user/...")
+		list.Env = append(os.Environ(), "GOOS="+system)
+		imports, err := list.CombinedOutput()
+		require.NoError(t, err, "%s", imports)
+		assert.Contains(t, string(imports), prefix+"user/gateway")
+		assert.Empty(t, regexp.MustCompile(prefix+`(move|host|control|policy|storage|net/wan|guest\n|api\n).*`).FindAllString(string(imports), -1), system)
 	}
 }

@@ -148,4 +148,4 @@ The times below are for the default `--interval 1s`, and scale with it. With `--
 The two nearest sites are probed every second, and the one in place r every (r/2)² seconds, up to 10 minutes. A user who is not
 moving probes four times more slowly. All sites are probed at the start, and again whenever the nearest has become much further away.
 Among 200 simulated sites, that is 1 to 2 probes a second at rest and under 4 on a commute. A probe is a packet of 38 bytes,
-which is repeated after 50 ms, and then more slowly, until the answer comes. `go test ./internal/api/follow/policy -bench . -benchtime 40x` prints these figures.
+which is repeated after 50 ms, and then more slowly, until the answer comes. `go test ./internal/user/follow/policy -bench . -benchtime 40x` prints these figures.

@@ -3,16 +3,15 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftdesk/driftdesk/internal/api/follow"
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/user/follow"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 const (
@@ -64,8 +63,8 @@ A loopback address is open to every user of this machine. A unix socket is open 
 			return err
 		}
 		defer listener.Close()
-		teller := &teller{w: cmd.ErrOrStderr()}
-		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: args[0], Settings: settings, Interval: *interval, Stay: !*following, Notify: teller.event})
+		teller := &follow.Teller{W: cmd.ErrOrStderr()}
+		session, err := follow.Open(cmd.Context(), follow.Config{Desktop: args[0], Settings: settings, Interval: *interval, Stay: !*following, Notify: teller.Tell})
 		if err != nil {
 			return tokenTrouble(err)
 		}
@@ -108,35 +107,4 @@ func tokenTrouble(err error) error {
 		return exitError{exitRefused, err}
 	}
 	return err
-}
-
-// A teller prints what a user should know of, with the time.
-type teller struct {
-	w       io.Writer
-	refusal string // the latest, unless a move has been taken on since
-	trip    bool   // the next measure is worth telling
-}
-
-func (t *teller) event(e follow.Event) {
-	switch e.Kind {
-	case follow.Located, follow.Entered:
-		t.trip = true
-	case follow.Measured:
-		if !t.trip {
-			return
-		}
-		t.trip = false
-	case follow.Requested:
-		t.refusal = ""
-	case follow.Refused:
-		if t.refusal == e.Err.Error() { // a pin may last for weeks
-			return
-		}
-		t.refusal = e.Err.Error()
-	case follow.Dropped:
-		if errors.Is(e.Err, gateway.ErrRebooted) { // which has been told once for all
-			return
-		}
-	}
-	show.Line(t.w, "%s %s", time.Now().Format(time.TimeOnly), e)
 }

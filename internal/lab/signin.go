@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 const tokenLife = 7 * 24 * time.Hour

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/apps/screen"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // A user types a key this often. When idle, that is too little for the schedule to count.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -44,4 +46,15 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 func RetryAfter(err error) time.Duration {
 	wait, _ := detail[*durationpb.Duration](err)
 	return wait.AsDuration()
+}
+
+// NewCredential issues an operator's token, and returns the settings that the operator needs. They hold its only copy.
+func (c *Client) NewCredential(ctx context.Context, operator string, role pki.Role, life time.Duration) (config.Client, *apiv1.Credential, error) {
+	answer, err := c.IssueCredential(ctx, &apiv1.IssueCredentialRequest{
+		Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life)), Secret: rand.Text(),
+	})
+	if err != nil {
+		return config.Client{}, nil, err
+	}
+	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: answer.GetToken(), Via: c.via}, answer.GetCredential(), nil
 }

@@ -16,7 +16,6 @@ import (
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
@@ -139,11 +138,7 @@ func (t *Transport) dial(ctx context.Context, address string) (*tls.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		if socket, err := tcp.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-		}
-	}
+	preferBBR(raw)
 	conn := tls.Client(cork.Wrap(watched{raw}), t.tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()

@@ -5,8 +5,6 @@ import (
 	"net"
 	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // lookEvery is how often a connection on which nothing arrives is judged.
@@ -34,18 +32,4 @@ func (c watched) Read(p []byte) (int, error) {
 		before = taken
 	}
 	return 0, errSilent
-}
-
-// upload returns how much the node's machine has taken, and whether more waits for the link. Taking counts only then, since the kernel does it for a paused node too.
-func (c watched) upload() (taken uint64, queued bool) {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		if socket, err := tcp.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { // Read meets any error
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					taken, queued = info.Bytes_acked, info.Notsent_bytes > 0
-				}
-			})
-		}
-	}
-	return taken, queued
 }

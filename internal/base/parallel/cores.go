@@ -3,12 +3,10 @@ package parallel
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -91,26 +89,4 @@ func (g *gauge) count() {
 	var average float64
 	g.counted, g.threads = time.Now(), 0
 	_, _ = fmt.Sscanf(string(text[:n]), "%f %f %f %d/", &average, &average, &average, &g.threads)
-}
-
-func (g *gauge) measure() {
-	var allowed unix.CPUSet
-	var stat procfs.Stat
-	if proc, err := procfs.NewDefaultFS(); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
-		stat, _ = proc.Stat()
-	}
-	g.cores, g.ours, g.others = runtime.NumCPU(), 0, 0
-	for core, now := range stat.CPU {
-		was, known := g.times[core]
-		if !known {
-			continue
-		}
-		idle := now.Idle + now.Iowait - was.Idle - was.Iowait
-		if busy := max(1-idle/time.Since(g.measured).Seconds(), 0); allowed.IsSet(int(core)) {
-			g.ours += busy
-		} else {
-			g.others += busy
-		}
-	}
-	g.measured, g.times, g.confined = time.Now(), stat.CPU, len(stat.CPU) > g.cores
 }

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
+	client "github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // listing is the API as a client uses it. Each site also has a gateway that never answers.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	client "github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // A slowSocket delays all that it sends.

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/api/follow"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/user/follow"
 )
 
 // A picky socket loses the datagrams that it is told to.

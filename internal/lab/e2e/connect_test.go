@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftdesk/driftdesk/internal/api/follow"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/user/follow"
 )
 
 func TestConnectServesOrdinaryClients(t *testing.T) {
@@ -117,6 +117,6 @@ func TestASessionFollowsThroughTheDialerThatItIsGiven(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		var stacks strings.Builder
 		assert.NoError(c, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
-		assert.NotContains(c, stacks.String(), "internal/api/follow")
+		assert.NotContains(c, stacks.String(), "internal/user/follow")
 	})
 }

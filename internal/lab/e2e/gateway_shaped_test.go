@@ -19,12 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 var measureGateway = flag.Bool("measure-gateway", false, "print the gateway's figures, which takes a few minutes")

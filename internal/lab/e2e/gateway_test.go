@@ -18,9 +18,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // A visitor is a client of one desktop's gateways.

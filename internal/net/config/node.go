@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
@@ -95,8 +93,8 @@ func (n Node) DueWithin() time.Duration { return time.Duration(float64(n.OnTime)
 
 // Defaults returns the settings of a node whose file is empty.
 func Defaults() (Node, error) {
-	var machine unix.Sysinfo_t
-	if err := unix.Sysinfo(&machine); err != nil {
+	memory, err := machineMemory()
+	if err != nil {
 		return Node{}, fmt.Errorf("read the size of the machine's memory: %w", err)
 	}
 	return Node{
@@ -107,7 +105,7 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
-		Memory:        min(Size(machine.Totalram)*Size(machine.Unit), cgroupLimit(os.DirFS("/"))) / 5 * 4,
+		Memory:        min(memory, cgroupLimit(os.DirFS("/"))) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
 		CollectAfter:  Duration(24 * time.Hour),

@@ -13,10 +13,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/api/follow/policy"
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/user/follow/policy"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // probeWithin leaves time for a probe's repeats, and for a site's other gateways.
@@ -157,7 +156,7 @@ func (h *driver) use(ctx context.Context, site cluster.Site) {
 func (h *driver) unpinned(ctx context.Context) (seen string, _ error) {
 	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
 	if found.GetDesktop().GetPin() != nil {
-		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("desktop %s %w", h.cfg.Desktop, ledger.ErrPinned))
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("desktop %s is pinned by an operator", h.cfg.Desktop))
 	}
 	return found.GetRevision(), err
 }

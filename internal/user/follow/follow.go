@@ -20,11 +20,11 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	gateway "github.com/driftdesk/driftdesk/internal/api/gateway/client"
-	"github.com/driftdesk/driftdesk/internal/api/gateway/ports"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
+	"github.com/driftdesk/driftdesk/internal/user/ports"
 )
 
 // DefaultInterval suits a person who walks, cycles or takes a train.
@@ -108,7 +108,7 @@ func homelessTrails(trust *pki.Trust) string {
 }
 
 // Dial connects to one of the desktop's services, and waits if it is not running. It too starts one that has powered off.
-// The errors are those of package gateway/client.
+// The errors are those of package gateway.
 func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
 	defer s.wakeIfSlow(ctx, s.gateway.Silence)()
 	if number, ok := strings.CutPrefix(service, portPrefix); ok {

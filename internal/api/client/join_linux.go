@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -48,15 +46,4 @@ func Join(ctx context.Context, token string, node *config.Newcomer, patience tim
 		return err
 	}
 	return node.Install(trust, roster.Grant{Certificate: answer.GetCertificate(), Entries: answer.GetRoster()})
-}
-
-// NewCredential issues an operator's token, and returns the settings that the operator needs. They hold its only copy.
-func (c *Client) NewCredential(ctx context.Context, operator string, role pki.Role, life time.Duration) (config.Client, *apiv1.Credential, error) {
-	answer, err := c.IssueCredential(ctx, &apiv1.IssueCredentialRequest{
-		Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life)), Secret: rand.Text(),
-	})
-	if err != nil {
-		return config.Client{}, nil, err
-	}
-	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: answer.GetToken(), Via: c.via}, answer.GetCredential(), nil
 }

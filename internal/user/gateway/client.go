@@ -1,9 +1,9 @@
-// Package client is a user's end of the connections to one desktop.
+// Package gateway is a user's end of the connections to one desktop.
 //
 // They go through one gateway at a time. When that falls silent, cannot reach the desktop, forgets the client or sees it
 // at a new address, the Client makes a channel with another of the same site, or failing that of the desktop's, and the connections notice only a delay.
 // At the desktop's own site it prefers the desktop's own node, which saves a hop each way.
-package client
+package gateway
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package cli
+package local
 
 import (
 	"net"
@@ -14,19 +14,19 @@ import (
 
 func TestADeadSocketIsReplacedAndNothingElseIs(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "s")
-	first, err := listenLocally(t.Context(), path)
+	first, err := Listen(t.Context(), path)
 	require.NoError(t, err)
-	_, err = listenLocally(t.Context(), path)
+	_, err = Listen(t.Context(), path)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 
 	first.(*net.UnixListener).SetUnlinkOnClose(false) // as when its process is killed
 	require.NoError(t, first.Close())
-	second, err := listenLocally(t.Context(), path)
+	second, err := Listen(t.Context(), path)
 	require.NoError(t, err)
 	require.NoError(t, second.Close())
 
 	require.NoError(t, os.WriteFile(path, []byte("kept"), 0o600))
-	_, err = listenLocally(t.Context(), path)
+	_, err = Listen(t.Context(), path)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }
 
@@ -39,11 +39,11 @@ func TestADeadSocketIsReplacedWhileAnotherInItsFolderIs(t *testing.T) {
 		defer other.Close()
 		fd := int(other.Fd())
 		require.NoError(t, syscall.Flock(fd, syscall.LOCK_EX))
-		_, err = listenLocally(t.Context(), path)
+		_, err = Listen(t.Context(), path)
 		require.ErrorIs(t, err, syscall.EADDRINUSE, "a lock that is kept hangs nothing")
 
 		time.AfterFunc(time.Second, func() { _ = syscall.Flock(fd, syscall.LOCK_UN) })
-		listener, err := listenLocally(t.Context(), path)
+		listener, err := Listen(t.Context(), path)
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
 	})

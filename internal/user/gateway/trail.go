@@ -1,4 +1,4 @@
-package client
+package gateway
 
 import (
 	"crypto/sha256"
@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxTrails is more than the clients that a desktop takes.
@@ -24,8 +22,7 @@ type trail struct {
 }
 
 func openTrail(folder, desktop string) *trail {
-	var found unix.Stat_t
-	if folder == "" || os.MkdirAll(folder, 0o700) != nil || unix.Lstat(folder, &found) != nil || int(found.Uid) != os.Getuid() {
+	if folder == "" || os.MkdirAll(folder, 0o700) != nil || !isOwn(folder) {
 		return new(trail)
 	}
 	host, _ := os.Hostname() // a home folder may be shared, without its locks
@@ -43,7 +40,7 @@ func (t *trail) take(number, flags int) (*os.File, uint64) {
 	if err != nil {
 		return nil, 0
 	}
-	if unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+	if !tryLock(f) {
 		f.Close()
 		return nil, 0
 	}
