@@ -24,7 +24,7 @@ func (s *server) asideAlarms() []string {
 	state, found := s.Site.Agent.State(), findings{}
 	asides := map[cluster.Node][]ledger.Aside{}
 	maps.Copy(asides, state.Asides)
-	asides[s.self] = s.Site.Agent.Aside()
+	asides[s.self] = s.Site.Agent.Copies().Aside()
 	for node, copies := range asides {
 		for _, c := range copies {
 			if !state.LockedOut(node) {

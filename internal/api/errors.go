@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
@@ -34,7 +35,7 @@ var codes = []struct {
 	{syscall.ENOSPC, connect.CodeResourceExhausted},
 	{ledger.ErrLost, connect.CodeFailedPrecondition},
 	{ledger.ErrNotLost, connect.CodeFailedPrecondition},
-	{site.ErrNoCheckpoint, connect.CodeDataLoss},
+	{copies.ErrNoCheckpoint, connect.CodeDataLoss},
 	{ledger.ErrCannotRun, connect.CodeFailedPrecondition},
 	{ledger.ErrDraining, connect.CodeFailedPrecondition},
 	{ledger.ErrTooNew, connect.CodeFailedPrecondition},

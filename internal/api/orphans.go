@@ -145,7 +145,9 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
 		adopt, guarded := ledger.Adopt{Sighting: sightingOf(lost)}, false
-		s.Site.Do(func() { adopt, guarded = s.Site.Agent.Adoption(adopt.Sighting), s.Site.Agent.State().Guarded() })
+		s.Site.Do(func() {
+			adopt, guarded = s.Site.Agent.Copies().Adoption(adopt.Sighting), s.Site.Agent.State().Guarded()
+		})
 		if c.GetEpoch() < lost.GetDeletedEpoch() && !guarded {
 			return ledger.Recover{}, fmt.Errorf("desktop %s was deleted after its checkpoint, and to bring it back deleted %w", lost.GetName(), ledger.ErrTooNew)
 		}
@@ -153,7 +155,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 			return ledger.Recover{}, err
 		}
 		return loop.Await(ctx, s.Site.Real, func(done func(ledger.Recover, error)) {
-			s.Site.Agent.RollBack(lost.GetName(), lost.GetId(), root, onlySound, done)
+			s.Site.Agent.Copies().RollBack(lost.GetName(), lost.GetId(), root, onlySound, done)
 		})
 	})
 	if err != nil {

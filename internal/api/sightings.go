@@ -247,7 +247,7 @@ func (s *server) checkpoints(names ...string) (kept []*apiv1.Checkpoint) {
 	s.Site.Do(func() {
 		for _, name := range names {
 			d := s.Site.Agent.State().Desktop(name)
-			if c, ok := s.Site.Agent.Checkpoint(name, d.Spec.ID); ok {
+			if c, ok := s.Site.Agent.Copies().Checkpoint(name, d.Spec.ID); ok {
 				kept = append(kept, &apiv1.Checkpoint{
 					Desktop: name, Node: string(s.self), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch),
 					Root: c.Root.String(), User: d.RecoveredAccess(c).User, Keeper: d.Host.Node == s.self,

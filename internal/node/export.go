@@ -13,8 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -33,9 +33,9 @@ type Export struct {
 
 // Exported says what an Export has found.
 type Exported struct {
-	Label  *site.Label // nil if the folder has none
-	Whole  bool        // its lists of blocks are sound, and it was not catching up
-	Rotten int         // blocks, for which the image's were taken
+	Label  *copies.Label // nil if the folder has none
+	Whole  bool          // its lists of blocks are sound, and it was not catching up
+	Rotten int           // blocks, for which the image's were taken
 
 	// Position tells which of a site's replicas is the latest. A host's disk may lag behind its peers'.
 	Position store.Position
@@ -46,7 +46,7 @@ type Exported struct {
 
 // To writes the disk to an empty raw file.
 func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
-	if got.Label, err = site.ReadLabel(vfs.OS, e.Folder); err != nil && e.Image == nil {
+	if got.Label, err = copies.ReadLabel(vfs.OS, e.Folder); err != nil && e.Image == nil {
 		return got, fmt.Errorf("the folder does not say which image it lies on, so give that with --image: %w", err)
 	}
 	scratch, err := os.MkdirTemp(filepath.Dir(f.Name()), ".driftdesk-export-") // a library tidies its own folder, and only reads the others
@@ -58,7 +58,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	if err != nil {
 		return got, err
 	}
-	overlay, err := site.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
+	overlay, err := copies.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
 	if err != nil {
 		return got, err
 	}
@@ -91,7 +91,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 }
 
 // openBase returns the blocks beneath the overlay. With a label they are always those of its layers, which go by their hashes.
-func (e Export) openBase(scratch string, label *site.Label) (*image.Image, error) {
+func (e Export) openBase(scratch string, label *copies.Label) (*image.Image, error) {
 	folder, err := filepath.Abs(e.Folder)
 	if err != nil {
 		return nil, err

@@ -12,15 +12,15 @@ type age struct {
 }
 
 func (d *desktop) syncAge() {
-	if d.replica == nil || !d.replica.Usable() || d.replicaID != d.record.Spec.ID {
+	if d.held.Replica() == nil || !d.held.Replica().Usable() || d.held.ID() != d.record.Spec.ID {
 		return
 	}
-	if term := d.replica.Stamp().Position.Term; !d.aged && d.unreached(term) {
+	if term := d.held.Replica().Stamp().Position.Term; !d.aged && d.unreached(term) {
 		d.log.Error("the replica is newer than the ledger, which must have gone back", "epoch", term.Epoch)
 		d.ahead = term
 	}
 	if d.aged = true; d.ahead != (store.Term{}) && d.agent.ledger.Guarded() {
-		d.proposeThen(ledger.Outdated{Name: d.name, ID: d.replicaID, Term: d.ahead}, func() { d.ahead = store.Term{} })
+		d.proposeThen(ledger.Outdated{Name: d.name, ID: d.held.ID(), Term: d.ahead}, func() { d.ahead = store.Term{} })
 	}
 }
 

@@ -24,9 +24,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -110,79 +112,70 @@ type Config struct {
 
 // An Agent is a node's control plane. Its methods are called on its loop.
 type Agent struct {
-	cfg    Config
-	member *consensus.Member
-	ledger *ledger.Ledger
-	joined uint64     // the index at which this daemon joined; it does nothing before
-	lease  clock.Time // its end
+	cfg     Config
+	node    *port.Node
+	folders *copies.Folders
+	member  *consensus.Member
+	ledger  *ledger.Ledger
+	joined  uint64     // the index at which this daemon joined; it does nothing before
+	lease   clock.Time // its end
 
-	readers     []reader
-	stopped     time.Time  // as the last daemon left it
-	passed      clock.Time // the end of the lease that was last passed on to the desktops
-	leasedSince clock.Time // without a lapse
-	reporting   bool       // the file system's space
+	readers      []reader
+	stopped, ran time.Time  // as the last daemon left them
+	passed       clock.Time // the end of the lease that was last passed on to the desktops
+	leasedSince  clock.Time // without a lapse
+	reporting    bool       // the file system's space
 
-	desktops        map[string]*desktop // that the node has any part in
-	lessees         []*desktop          // all that are leasing, and some that were at the last renewal
-	failing         map[string]error    // replicas that cannot be written
-	removing        map[string]bool     // folders
-	tasks           map[string]*task
-	searches        map[uint64]*search
-	copies, tidying replica.Throttle
-	spills          replica.Spills
-	diskRoom        store.Room
-	failureDetector failureDetector
-	nameSync        nameSync
-	muster          muster
-	orderRunner     *orderRunner
-	reaper          *reaper
-	asides          *asides
-	met             map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
-	unlabelled      []Label                         // the first is being written
-	inherits        bool                            // it is joining after a daemon of this incarnation that kept marks
-	swept           bool                            // every folder that the daemon found is in use, or on its way out
-	loans           loans
-	origins         origins
-	vitals          *vitals
-	chimes          chimes
-	space           ledger.Space // as last measured
-	standing        *standing
-	steadiness      steadiness
-	mismatches      map[ledger.Mismatch]bool // that have yet to be heard
-	survey          *survey                  // nil unless one is under way
+	desktops         map[string]*desktop // that the node has any part in
+	lessees          []*desktop          // all that are leasing, and some that were at the last renewal
+	failing          map[string]error    // replicas that cannot be written
+	tasks            map[string]*task
+	searches         map[uint64]*search
+	copying, tidying replica.Throttle
+	spills           replica.Spills
+	diskRoom         store.Room
+	failureDetector  failureDetector
+	nameSync         nameSync
+	muster           muster
+	orderRunner      *orderRunner
+	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
+	inherits         bool                            // it is joining after a daemon of this incarnation that kept marks
+	vitals           *vitals
+	chimes           chimes
+	space            ledger.Space // as last measured
+	standing         *standing
+	steadiness       steadiness
+	mismatches       map[ledger.Mismatch]bool // that have yet to be heard
+	survey           *survey                  // nil unless one is under way
 
 	announceAlarm *loop.Alarm
 	announced     int // rounds, each of which tries the next node of a site
 	tokenAges     tokenAges
 	stalls        stallQueue
 	holdups       holdups
-	proposed      map[ledger.Command]bool // by proposeOnce, and not yet applied
 	uplink        atomic.Pointer[ledger.Uplink]
 }
 
 // Open reads the node's ledger. It blocks, so it is called before the loop runs anything else.
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
-		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{}, removing: map[string]bool{},
-		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{}, searches: map[uint64]*search{}, proposed: map[ledger.Command]bool{},
+		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{},
+		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{}, searches: map[uint64]*search{},
 	}
+	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.uplink.Store(new(ledger.Uplink))
-	a.copies, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
+	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
 	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
-	a.orderRunner, a.reaper = newOrderRunner(a), newReaper(a)
+	a.orderRunner = newOrderRunner(a)
 	a.tokenAges, a.chimes = newAges(), chimes{}
-	a.loans.lent = map[string]*loan{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
 		Changed: a.changed,
 	})
-	if err := vfs.EnsureDir(cfg.FS, a.desktopsDir()); err != nil {
-		return nil, err
-	}
 	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {
 		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {
 			return nil, err
@@ -192,19 +185,18 @@ func Open(cfg Config) (*Agent, error) {
 	if a.standing, err = newStanding(a); err != nil {
 		return nil, err
 	}
-	if a.asides, err = openAsides(a); err != nil {
-		return nil, err
-	}
-	folders, err := cfg.FS.List(a.desktopsDir())
+	a.folders, err = copies.Open(a.node, foldersPort{a}, copies.Config{
+		FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
+	})
 	if err != nil {
 		return nil, err
 	}
-	a.origins = a.findOrigins(folders)
+	a.ran = lastRan(cfg)
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
-		MarkFS: cfg.SpillFS, MarkPath: a.markPath(ledgerMark), DiskWorks: func() bool { return diskWorks(cfg) },
-		Served: cfg.Served || len(folders) > 0, Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
+		MarkFS: cfg.SpillFS, MarkPath: path.Join(cfg.MarkDir, ledgerMark), DiskWorks: func() bool { return diskWorks(cfg) },
+		Served: cfg.Served || a.folders.Found(), Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,
 	})
 	return a, err
 }
@@ -227,8 +219,8 @@ func (a *Agent) Start() {
 func (a *Agent) Close() error {
 	errs := []error{a.member.Close()}
 	for _, d := range a.desktops {
-		if d.replica != nil {
-			errs = append(errs, d.replica.CloseFiles())
+		if d.held.Replica() != nil {
+			errs = append(errs, d.held.Replica().CloseFiles())
 		}
 	}
 	return errors.Join(errs...)
@@ -240,28 +232,23 @@ func (a *Agent) Self() cluster.Member { return a.cfg.Self }
 // State returns the node's copy of the ledger, which may lag. Its records may be kept and read from any goroutine.
 func (a *Agent) State() *ledger.State { return a.ledger.State }
 
+// Copies returns what the node stores of desktops' disks.
+func (a *Agent) Copies() *copies.Folders { return a.folders }
+
+// Joined returns the index at which this daemon joined its site, or zero.
+func (a *Agent) Joined() uint64 { return a.joined }
+
+// Leading reports whether the node leads the ledger, as far as it knows.
+func (a *Agent) Leading() bool {
+	_, leading := a.member.Leading()
+	return leading
+}
+
 // Current reports whether the node has joined and holds a lease, so that its State is at most a lease old.
 func (a *Agent) Current() bool { return a.joined != 0 && a.now() < a.lease }
 
 // Propose applies a command to the ledger once, however long that takes, and calls done unless it is nil.
 func (a *Agent) Propose(c ledger.Command, done func(error)) { a.ledger.Propose(c, done) }
-
-// proposeOnce is Propose for a command that a repeated message asks for. It does nothing while an equal command
-// is on its way, so a slow ledger, whose answers are late, is not given more to do by the repeats.
-func proposeOnce[C interface {
-	ledger.Command
-	comparable
-}](a *Agent, c C, done func(error)) {
-	if a.proposed[c] {
-		return
-	}
-	a.proposed[c] = true
-	a.Propose(c, func(err error) {
-		if delete(a.proposed, c); done != nil {
-			done(err)
-		}
-	})
-}
 
 // Poke makes the agent look at a desktop again, as it must when the desktop's process has ended.
 func (a *Agent) Poke(name string) {
@@ -276,13 +263,6 @@ func (a *Agent) Send(to cluster.Node, msg any) {
 		a.cfg.Loop.After(0, func() { a.Receive(a.cfg.Self, msg) })
 	} else {
 		a.cfg.Send(to, msg)
-	}
-}
-
-// sendSite sends a message to one node of a site, and to the next for each repeat.
-func (a *Agent) sendSite(site cluster.Site, turn int, msg any) {
-	if nodes := a.cfg.Roster.Nodes(site); len(nodes) > 0 {
-		a.Send(nodes[turn%len(nodes)], msg)
 	}
 }
 
@@ -327,8 +307,8 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	switch msg := msg.(type) {
 	case replica.Message:
-		if d := a.desktops[msg.Disk()]; local && d != nil && d.replica != nil {
-			d.replica.Receive(from, msg)
+		if d := a.desktops[msg.Disk()]; local && d != nil && d.held.Replica() != nil {
+			d.held.Replica().Receive(from, msg)
 		}
 	case handoff.Inquiry:
 		a.inquired(from.Node, msg)
@@ -350,10 +330,6 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.attempted(from, msg)
 	case AmILost:
 		a.Send(from.Node, NotLost(msg))
-	case Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
-		if local {
-			a.dispatchStandby(from.Node, msg)
-		}
 	case Heartbeat:
 		a.failureDetector.heard(from.Node, msg)
 	case health.Ping, health.Pong:
@@ -378,10 +354,6 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.orderRunner.paused(from.Node, msg)
 	case PausedHeard:
 		a.orderRunner.pausedHeard(from.Node, msg)
-	case Purge:
-		a.reaper.purge(from.Node, msg)
-	case Purged:
-		a.reaper.purged(from.Node, msg)
 	case AskTokens:
 		a.askedForTokens(from.Node, msg)
 	case AskAges:
@@ -393,13 +365,13 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case RevokedHeard:
 		a.revokedHeard(from.Node, msg)
 	default:
+		a.folders.Receive(from.Node, msg)
 		a.dispatchDirectory(from.Node, msg)
 	}
 }
 
-func (a *Agent) now() clock.Time     { return a.cfg.Loop.Now() }
-func (a *Agent) site() cluster.Site  { return a.cfg.Self.Node.Site() }
-func (a *Agent) desktopsDir() string { return path.Join(a.cfg.Dir, "desktops") }
+func (a *Agent) now() clock.Time    { return a.cfg.Loop.Now() }
+func (a *Agent) site() cluster.Site { return a.cfg.Self.Node.Site() }
 
 // changed follows the ledger.
 func (a *Agent) changed(names []string) {
@@ -417,7 +389,7 @@ func (a *Agent) changed(names []string) {
 		a.joined = joined
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.adopt()
-		a.sweep()
+		a.folders.Start()
 		a.recallAges()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
@@ -435,8 +407,7 @@ func (a *Agent) changed(names []string) {
 	a.nameSync.follow()
 	a.muster.follow()
 	a.orderRunner.follow()
-	a.reaper.follow()
-	a.asides.follow()
+	a.folders.Follow()
 	a.noteAges()
 	if len(a.ledger.Revoked.Owed) > 0 {
 		a.announceAlarm.In(announceRepeat)

@@ -139,7 +139,7 @@ func (v *arrival) receive(from cluster.Member, msg handoff.Message) {
 		return // M4; the peer is asked again
 	}
 	v.party.Receive(now, from, msg)
-	if release, ok := msg.(handoff.Release); ok && v.d.replica != nil && v.d.replica.Stamp().Opened != v.epoch {
+	if release, ok := msg.(handoff.Release); ok && v.d.held.Replica() != nil && v.d.held.Replica().Stamp().Opened != v.epoch {
 		if v.released = cmp.Or(v.released, now); release.Paused > handoff.MaxFreeze && now.Sub(v.released) > openWithin {
 			v.d.agent.hurry(v.d.name)
 		}
@@ -209,8 +209,8 @@ func (d *desktop) syncArrival() {
 	}
 	if d.arrival == nil {
 		d.arrival = &arrival{d: d, epoch: a.Epoch}
-		if d.replica != nil {
-			d.replica.Check() // a desktop that arrived on files which have been put back would reboot
+		if d.held.Replica() != nil {
+			d.held.Replica().Check() // a desktop that arrived on files which have been put back would reboot
 		}
 		// A process that an earlier daemon resumed shows that ownership passed to it.
 		if m := d.machine; m != nil && m.Epoch() == a.Epoch && !m.Paused() {
@@ -219,10 +219,10 @@ func (d *desktop) syncArrival() {
 		}
 	}
 	v := d.arrival
-	if listed := slices.Contains(a.Replicas, self); listed != v.listed || d.replica == nil || !d.replica.Usable() {
+	if listed := slices.Contains(a.Replicas, self); listed != v.listed || d.held.Replica() == nil || !d.held.Replica().Usable() {
 		v.listed, v.party = listed, nil
 	}
-	if v.party == nil && d.replica != nil && d.replica.Usable() && !d.replica.Resuming() {
+	if v.party == nil && d.held.Replica() != nil && d.held.Replica().Usable() && !d.held.Replica().Resuming() {
 		v.party = v.join(a)
 	}
 	if destination, ok := v.party.(*handoff.Destination); ok && v.image != nil && !v.ran && d.machine == nil && !a.Stopped {
@@ -236,7 +236,7 @@ func (d *desktop) syncArrival() {
 func (v *arrival) join(a *ledger.Attempt) party {
 	d := v.d
 	id, source, host := handoff.ID{Desktop: d.name, Epoch: a.Epoch}, a.From.Node, a.Replicas[0]
-	opened := d.replica.Stamp().Opened == a.Epoch || v.ran // on its peers' OPEN, ahead of its own (M6)
+	opened := d.held.Replica().Stamp().Opened == a.Epoch || v.ran // on its peers' OPEN, ahead of its own (M6)
 	others := slices.DeleteFunc(slices.Clone(a.Replicas[1:]), func(m cluster.Member) bool { return m.Node == d.agent.cfg.Self.Node })
 	switch {
 	case !v.listed:
@@ -300,18 +300,18 @@ func (v *arrival) Ailing(m cluster.Member) bool  { return v.d.agent.ledger.Ailin
 // Holds first syncs, even with nothing to write. A disk that has stalled then holds
 // back READY, which costs an attempt, rather than OPEN, which would cost the promise.
 func (v *arrival) Holds(root page.Hash) bool {
-	if r := v.d.replica; v.touching != r {
+	if r := v.d.held.Replica(); v.touching != r {
 		v.touching, v.touched = r, false
 		r.Touch(func() { v.touched = v.touching == r })
 	}
-	holds := v.touched && v.d.replica.Holds(root) && (v.vouched || !v.d.agent.steadiness.ending)
+	holds := v.touched && v.d.held.Replica().Holds(root) && (v.vouched || !v.d.agent.steadiness.ending)
 	v.vouched = v.vouched || holds
 	return holds
 }
 
 func (v *arrival) LogOpen() {
 	party := v.party
-	v.d.replica.LogOpen(v.epoch, func() {
+	v.d.held.Replica().LogOpen(v.epoch, func() {
 		if v.d.arrival == v && v.party == party {
 			party.Logged(v.d.agent.now())
 		}

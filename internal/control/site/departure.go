@@ -117,12 +117,12 @@ func (p *Departure) syncDrain() {
 	case !p.frozen || w == nil:
 		p.drained = nil
 		done(nil, ErrStayed)
-	case !w.Drained() || !d.replica.Usable():
+	case !w.Drained() || !d.held.Replica().Usable():
 	case !p.level(w):
 		d.alarm.In(levelPoll)
 	default:
 		p.drained = nil
-		done(d.replica.Tree(), nil)
+		done(d.held.Replica().Tree(), nil)
 	}
 }
 

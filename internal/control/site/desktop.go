@@ -1,18 +1,14 @@
 package site
 
 import (
-	"cmp"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -21,8 +17,6 @@ import (
 
 const (
 	retryProposal = 200 * time.Millisecond
-	retryRemoval  = time.Second
-	sweepEvery    = 10 * time.Second
 
 	// spillsSince is the version of the ledger from which no node can go back to a release that ignores spills.
 	spillsSince = 2
@@ -36,25 +30,20 @@ type desktop struct {
 	alarm  *loop.Alarm
 	record *ledger.Desktop // as of the last reconcile
 
-	replica   *replica.Replica
-	replicaID string // the Spec.ID that it belongs to
-	diskBytes int64  // the DiskBytes that it was opened with
-	unlisted  bool   // the ledger has been told that it is damaged
-	label     *Label // that its folder has been given
-	age
+	held *copies.Holding
 
+	age
 	host
 	boot
 	stall
 	holdup
 	sounding
 	room
-	disk        diskQueue
-	departure   *Departure
-	checkpoints checkpoints
-	arrival     *arrival
-	asked       request
-	rebuffs     rebuffs
+	disk      diskQueue
+	departure *Departure
+	arrival   *arrival
+	asked     request
+	rebuffs   rebuffs
 
 	enlisted    bool // among the agent's lessees
 	proposing   bool // a command of propose is in flight, or has just been refused
@@ -67,6 +56,7 @@ func (a *Agent) desktop(name string) *desktop {
 	if d == nil {
 		d = &desktop{agent: a, name: name, log: a.cfg.Log.With("desktop", name), record: a.ledger.Desktop(name)}
 		d.alarm = loop.NewAlarm(a.cfg.Loop, d.reconcile)
+		d.held = a.folders.Hold(name, holdingPort{d})
 		a.desktops[name] = d
 	}
 	return d
@@ -79,30 +69,29 @@ func (d *desktop) reconcile() {
 		return
 	}
 	for d.reconciling = true; d.again; {
-		was := d.record
 		d.again, d.record = false, d.agent.ledger.Desktop(d.name)
 		d.syncMark()
-		d.noteDeparture(was)
+		d.held.Follow(d.record)
 		d.syncDeparture()
 		d.syncArrival()
 		d.syncMachine()
-		d.syncReplica()
-		d.syncLabel()
+		d.held.SyncReplica()
 		d.syncAge()
-		d.syncCheckpoint()
+		d.held.SyncCheckpoint()
 		d.syncWriter()
 		d.syncBoot()
 		d.syncDisk()
 	}
 	d.reconciling = false
 	d.enlist()
-	if r := d.replica; r != nil && r.Err() != nil && !r.Damaged() {
+	if r := d.held.Replica(); r != nil && r.Err() != nil && !r.Damaged() {
 		d.agent.failing[d.name] = r.Err()
 	} else {
 		delete(d.agent.failing, d.name)
 	}
-	if d.replica == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
+	if d.held.Replica() == nil && d.machine == nil && d.blank == nil && d.retiring == nil && d.departure == nil && d.arrival == nil {
 		delete(d.agent.desktops, d.name)
+		d.held.End()
 	}
 }
 
@@ -129,67 +118,11 @@ func (d *desktop) proposeThen(c ledger.Command, applied func()) {
 	})
 }
 
-// Dir returns the folder of all that this node stores for a desktop. It is removed with the replica.
-func (a *Agent) Dir(name, id string) string { return path.Join(a.desktopsDir(), Folder(name, id)) }
-
-func (a *Agent) spillDir(dir string) string { return path.Join(a.cfg.SpillDir, path.Base(dir)) }
-
-// Folder names a folder for one desktop's data.
-func Folder(name, id string) string { return name + "." + id }
-
-// SplitFolder undoes Folder.
-func SplitFolder(folder string) (name, id string) {
-	dot := max(strings.LastIndexByte(folder, '.'), 0)
-	return folder[:dot], strings.TrimPrefix(folder[dot:], ".")
-}
-
-func (d *desktop) syncReplica() {
-	rec := d.record
-	wanted := slices.Contains(rec.Copies(), d.agent.cfg.Self.Node)
-	switch {
-	case d.replica == nil:
-		if wanted && !d.agent.removing[d.agent.Dir(d.name, rec.Spec.ID)] {
-			d.openReplica()
-		}
-	case d.spoiltStandby():
-		d.emptyStandby()
-	case d.replica.Damaged() && wanted && !d.unlisted: // even if it is not listed, since a listing may be on its way
-		r := d.replica
-		d.proposeThen(ledger.Unlist{Name: d.name}, func() { d.unlisted = d.replica == r })
-	case d.checkpoints.busy:
-	case d.replica.Damaged() || (!wanted || d.replicaID != rec.Spec.ID) && d.retiring == nil:
-		r, dir, doubt := d.replica, d.agent.Dir(d.name, d.replicaID), ledger.Damaged
-		if !wanted || d.replicaID != rec.Spec.ID {
-			doubt = d.agent.ledger.Doubts(d.agent.cfg.Self.Node, d.name, d.replicaID)
-		}
-		d.replica, d.unlisted, d.label, d.checkpoints, d.agent.removing[dir] = nil, false, nil, checkpoints{}, true
-		d.again = true
-		r.Close(func() { d.agent.remove(rec, dir, doubt) })
-	case d.diskBytes != rec.Spec.DiskBytes && d.retiring == nil: // it has grown, and is opened again
-		r, dir := d.replica, d.agent.Dir(d.name, d.replicaID)
-		d.replica, d.agent.removing[dir] = nil, true
-		id := d.replicaID
-		r.Close(func() { d.agent.reopen(d.name, id) })
-	}
-}
-
-// reopen follows work on a folder whose replica was closed for it. The ledger may have given the copy up meanwhile.
-func (a *Agent) reopen(name, id string) {
-	rec, dir := a.ledger.Desktop(name), a.Dir(name, id)
-	if rec.Spec.ID != id || !slices.Contains(rec.Copies(), a.cfg.Self.Node) {
-		a.remove(rec, dir, a.ledger.Doubts(a.cfg.Self.Node, name, id))
-		return
-	}
-	delete(a.removing, dir)
-	a.desktop(name).reconcile()
-}
-
-func (d *desktop) openReplica() {
-	d.replicaID, d.diskBytes = d.record.Spec.ID, d.record.Spec.DiskBytes
-	d.replica = replica.Open(replica.Config{
-		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.agent.cfg.FS, Dir: path.Join(d.agent.Dir(d.name, d.replicaID), "disk"),
-		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copies, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
-		Spills: &d.agent.spills, SpillDir: d.agent.spillDir(d.agent.Dir(d.name, d.replicaID)), MarkPath: d.agent.markPath(d.agent.Dir(d.name, d.replicaID)),
+func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
+	return replica.Open(replica.Config{
+		Desktop: d.name, Pages: page.Count(d.record.Spec.DiskBytes), FS: d.agent.cfg.FS, Dir: dir,
+		Loop: d.agent.cfg.Loop, Log: d.log, Send: d.agent.Send, Copies: &d.agent.copying, Tidying: &d.agent.tidying, Changed: d.reconcile, Frozen: d.sealedOff,
+		Spills: &d.agent.spills, SpillDir: spillDir, MarkPath: markPath,
 		Unlist: func(done func(error)) { d.agent.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
 		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,
 		Marked:  d.marked(),
@@ -198,7 +131,7 @@ func (d *desktop) openReplica() {
 		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },
 		MaySpill: func() bool { return d.agent.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
-			return d.replicaFits() && d.record.MayWrite(m, term)
+			return d.held.Fits() && d.record.MayWrite(m, term)
 		},
 		Forfeited: func(rot store.RotError) bool { return d.record.Forfeited && d.record.Rot == rot },
 		Others: func() []cluster.Node {
@@ -207,83 +140,8 @@ func (d *desktop) openReplica() {
 	})
 }
 
-// replicaFits reports whether the replica was opened for the desktop, and the size of disk, that the record now has.
-func (d *desktop) replicaFits() bool {
-	return d.replicaID == d.record.Spec.ID && d.diskBytes == d.record.Spec.DiskBytes
-}
-
 // sealedOff reports whether the replica must stay as it was at the pause, for a process that has yet to end.
 func (d *desktop) sealedOff() bool { return d.retiring != nil && d.record.Presence != ledger.Resident }
-
-// remove deletes a desktop's folder, or with a doubt sets it aside, however long that takes. The record is its name's.
-// The replica in it is closed, and no other opens there meanwhile.
-func (a *Agent) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
-	var moved *asideCopy
-	var err error
-	a.removing[dir] = true
-	a.cfg.Loop.Go(func() {
-		if doubt == "" && a.holdsLater(rec, dir) {
-			doubt = ledger.Later
-		}
-		if doubt == "" {
-			err = a.removeFolder(dir)
-		} else {
-			moved, err = a.asides.move(dir, doubt, rec)
-		}
-	}, func() {
-		if moved != nil {
-			a.asides.add(*moved)
-		}
-		if err != nil {
-			a.cfg.Log.Error("cannot remove a replica", "desktop", rec.Name, "error", err)
-			a.cfg.Loop.After(retryRemoval, func() { a.remove(rec, dir, doubt) })
-			return
-		}
-		delete(a.removing, dir)
-		a.desktop(rec.Name).reconcile()
-	})
-}
-
-// removeFolder blocks.
-func (a *Agent) removeFolder(dir string) error {
-	if err := cmp.Or(a.forget(dir), store.Remove(a.cfg.FS, path.Join(dir, "disk"))); err != nil {
-		return err
-	}
-	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.MkdirAll(a.desktopsDir()), a.cfg.FS.SyncDir(a.desktopsDir()))
-}
-
-// sweep removes the folders that the ledger gave up while this node was away, and sets aside the others that it does not want (D7).
-// It is repeated, since a restore may bring some back under a running daemon.
-func (a *Agent) sweep() {
-	var folders []string
-	var err error
-	a.cfg.Loop.Go(func() { folders, err = a.cfg.FS.List(a.desktopsDir()) }, func() {
-		if a.joined == 0 {
-			return
-		}
-		if a.swept && !a.Current() {
-			folders = nil
-		}
-		again := err != nil && !errors.Is(err, fs.ErrNotExist)
-		a.swept = a.swept || !again
-		for _, folder := range folders {
-			name, id := SplitFolder(folder)
-			dir := path.Join(a.desktopsDir(), folder)
-			if d := a.desktops[name]; name != "" && !a.removing[dir] && (d == nil || d.replica == nil || d.replicaID != id) {
-				if doubt := a.ledger.Doubts(a.cfg.Self.Node, name, id); doubt == "" && a.ledger.Directory.Review.Round != 0 && !a.ledger.Ended(name, id) {
-					again = true // the record may prove to be older than the folder
-				} else {
-					a.remove(a.ledger.Desktop(name), dir, doubt)
-				}
-			}
-		}
-		if again {
-			a.cfg.Loop.After(retryRemoval, a.sweep)
-		} else {
-			a.cfg.Loop.After(sweepEvery, a.sweep)
-		}
-	})
-}
 
 // role returns the term in which this node should be the disk's writer, if it should.
 func (d *desktop) role() (term store.Term, standby, ok bool) {
@@ -304,23 +162,23 @@ func (d *desktop) role() (term store.Term, standby, ok bool) {
 
 // writer returns the replica's writer if it is of the term that this node should write in.
 func (d *desktop) writer() *replica.Writer {
-	if term, _, ok := d.role(); ok && d.replica != nil && d.replica.Writer() != nil && d.replica.Writer().Term() == term {
-		return d.replica.Writer()
+	if term, _, ok := d.role(); ok && d.held.Replica() != nil && d.held.Replica().Writer() != nil && d.held.Replica().Writer().Term() == term {
+		return d.held.Replica().Writer()
 	}
 	return nil
 }
 
 func (d *desktop) syncWriter() {
-	if d.replica == nil {
+	if d.held.Replica() == nil {
 		return
 	}
 	term, standby, ok := d.role()
 	if d.writer() == nil {
-		d.replica.Resign()
-		if !ok || !d.replica.Usable() || !d.replicaFits() || d.record.HostedBy(d.agent.cfg.Self) && !d.fitToHost() {
+		d.held.Replica().Resign()
+		if !ok || !d.held.Replica().Usable() || !d.held.Fits() || d.record.HostedBy(d.agent.cfg.Self) && !d.fitToHost() {
 			return
 		}
-		d.replica.Lead(replica.Role{Term: term, Standby: standby, List: d.listWhole}, func(err error) {
+		d.held.Replica().Lead(replica.Role{Term: term, Standby: standby, List: d.held.List}, func(err error) {
 			if err == nil {
 				d.opened = term
 				d.reconcile()
@@ -355,15 +213,6 @@ func (d *desktop) peers() []replica.Peer {
 		peers = append(peers, p)
 	}
 	return peers
-}
-
-func (d *desktop) list(p replica.Peer, done func()) {
-	if d.record.Attempt != nil {
-		d.agent.cfg.Loop.After(0, done)
-		return
-	}
-	c := ledger.List{Name: d.name, Term: d.record.Term, Unlistings: p.Unlistings, Member: p.Member, Replaces: p.Replaces}
-	d.agent.Propose(c, func(error) { done() })
 }
 
 // attempted takes a message for one of this node's parties to an attempt.

@@ -3,6 +3,7 @@ package site
 import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // The directory's messages. Any node answers for its site.
@@ -36,7 +37,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 		a.noticed(from, msg)
 	case Noticed:
 		if a.tasks[msg.Name] != nil {
-			proposeOnce(a, ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
+			port.ProposeOnce(a.node, ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
 		}
 	case Locate:
 		a.sought(msg)
@@ -73,9 +74,9 @@ func (a *Agent) noticed(from cluster.Node, n Notice) {
 	case a.ledger.Knows(n.Name, n.Epoch):
 		confirm(nil)
 	case n.Site == a.site() && !n.Deleted:
-		proposeOnce(a, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver}, confirm)
+		port.ProposeOnce(a.node, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver}, confirm)
 	default:
-		proposeOnce(a, ledger.Learn(n), confirm)
+		port.ProposeOnce(a.node, ledger.Learn(n), confirm)
 	}
 }
 
@@ -89,9 +90,9 @@ func (a *Agent) claimed(from cluster.Node, c Claim) {
 		}
 	}
 	if c.Lost != 0 {
-		proposeOnce(a, ledger.Reregister{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID, Site: from.Site(), Epoch: c.Lost}}, answer)
+		port.ProposeOnce(a.node, ledger.Reregister{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID, Site: from.Site(), Epoch: c.Lost}}, answer)
 	} else {
-		proposeOnce(a, ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, answer)
+		port.ProposeOnce(a.node, ledger.Register{Name: c.Name, ID: c.ID, Site: from.Site()}, answer)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -46,15 +47,15 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 // Readable calls done with the replica once it shows the disk of the given epoch and nothing
 // older, waiting as Write does. A retiring process may go on reading the disk that it left.
 func (a *Agent) Readable(name string, epoch cluster.Epoch, retiring bool, done func(*replica.Replica, error)) {
-	if d := a.desktops[name]; retiring && d != nil && d.retiring != nil && d.retiring.Epoch() == epoch && d.replica != nil {
-		done(d.replica, nil)
+	if d := a.desktops[name]; retiring && d != nil && d.retiring != nil && d.retiring.Epoch() == epoch && d.held.Replica() != nil {
+		done(d.held.Replica(), nil)
 		return
 	}
 	a.request(name, epoch, func(w *replica.Writer) {
 		if w == nil {
 			done(nil, replica.ErrFenced)
 		} else {
-			done(a.desktops[name].replica, nil)
+			done(a.desktops[name].held.Replica(), nil)
 		}
 	})
 }
@@ -111,13 +112,16 @@ func (a *Agent) Standby(name string, term store.Term) *replica.Replica {
 	if d == nil || !d.record.KeptBy(a.cfg.Self) || d.record.Term != term || d.arrived() || d.writer() == nil || a.ledger.Orphaned(d.record) {
 		return nil
 	}
-	return d.replica
+	return d.held.Replica()
+}
+
+// KeepCheckpoint has the standby that this node keeps in the term take a checkpoint, if it has that disk now.
+func (a *Agent) KeepCheckpoint(name string, term store.Term, c ledger.Checkpoint) {
+	if a.Standby(name, term) != nil {
+		a.desktops[name].held.SpreadCheckpoint(c)
+		a.desktops[name].reconcile()
+	}
 }
 
 // Replica returns this node's copy of a desktop's disk, or nil if it has none that is usable.
-func (a *Agent) Replica(name string) *replica.Replica {
-	if d := a.desktops[name]; d != nil && d.replica != nil && d.replica.Usable() && d.replicaFits() {
-		return d.replica
-	}
-	return nil
-}
+func (a *Agent) Replica(name string) *replica.Replica { return a.folders.Replica(name) }

@@ -32,7 +32,7 @@ func (e *task) canvass() {
 		if q.synced[site] == 0 && !slices.Contains(dir.Awaited, site) {
 			q.synced[site] = e.agent.now()
 		}
-		e.agent.sendSite(site, e.turn, Locate{Search: q.search, Seeker: e.agent.cfg.Self.Node, Name: e.name})
+		e.agent.node.SendSite(site, e.turn, Locate{Search: q.search, Seeker: e.agent.cfg.Self.Node, Name: e.name})
 	}
 	if len(q.silent) == 0 {
 		e.propose(ledger.EndDoubt{Name: e.name, Epoch: e.record.Attempt.Epoch, View: q.view, Seen: q.latest})

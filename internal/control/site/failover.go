@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -46,8 +47,8 @@ func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unl
 
 func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
-	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.replica != nil && d.replica.Idle() && d.replicaID == d.record.Spec.ID {
-		a.Send(from, Reading{r, d.replica.Stamp().Position, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
+	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.held.Replica() != nil && d.held.Replica().Idle() && d.held.ID() == d.record.Spec.ID {
+		a.Send(from, Reading{r, d.held.Replica().Stamp().Position, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
 	}
 }
 
@@ -63,7 +64,7 @@ func (e *task) poll() {
 		}
 	}
 	e.assign()
-	e.alarm.In(taskRepeat)
+	e.alarm.In(port.Repeat)
 }
 
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
@@ -98,7 +99,7 @@ func (e *task) assign() {
 			awaited = true
 		}
 	}
-	if len(answered) == 0 || awaited && e.agent.now().Sub(f.began) < 3*taskRepeat {
+	if len(answered) == 0 || awaited && e.agent.now().Sub(f.began) < 3*port.Repeat {
 		return
 	}
 	heard := ledger.NodesOf(answered)

@@ -34,7 +34,7 @@ type holdup struct {
 
 // ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
 func (d *desktop) ownDiskFails() bool {
-	r := d.replica
+	r := d.held.Replica()
 	return d.cramped() || r != nil && (r.Err() != nil || r.Unreadable() || r.Hung())
 }
 
@@ -48,8 +48,8 @@ func (d *desktop) waitsFor() string {
 		return "room on the disks of its replicas"
 	case d.ownDiskFails():
 		return "the disk of " + string(self)
-	case d.replica != nil && d.replica.Unmarked():
-		return fmt.Sprintf("word from %v, which may have later writes, since the run_dir of %s has been restored or changed", d.replica.Awaited(d.witnesses()), self)
+	case d.held.Replica() != nil && d.held.Replica().Unmarked():
+		return fmt.Sprintf("word from %v, which may have later writes, since the run_dir of %s has been restored or changed", d.held.Replica().Awaited(d.witnesses()), self)
 	case w == nil || w.Waiting() < time.Second:
 		return ""
 	}
@@ -86,7 +86,7 @@ func (d *desktop) reportHoldup() {
 	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) < heldAfter {
 		return
 	}
-	if d.replica != nil && (d.replica.Hung() || d.replica.Unreadable()) {
+	if d.held.Replica() != nil && (d.held.Replica().Hung() || d.held.Replica().Unreadable()) {
 		d.agent.holdups.urgent = true
 	}
 	if cause != d.record.HeldUp() && d.agent.ledger.Version >= ledger.GuardedSince {

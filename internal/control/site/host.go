@@ -169,8 +169,8 @@ func (a *Agent) Hosting(name string) Hosting {
 	}
 	h := Hosting{Epoch: d.owned(), Machine: d.machine, Trouble: d.trouble}
 	h.Running = d.machine != nil && !d.machine.Paused() && a.Current()
-	if d.replica != nil && d.replica.Err() != nil {
-		h.Trouble = d.replica.Err()
+	if d.held.Replica() != nil && d.held.Replica().Err() != nil {
+		h.Trouble = d.held.Replica().Err()
 	} else if d.record.Rotten() {
 		h.Trouble = fmt.Errorf("%w, and no other replica has a good copy: see 'driftdesk status'", new(d.record.Rot))
 	}

@@ -1,8 +1,6 @@
 package site
 
 import (
-	"cmp"
-	"path"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -14,35 +12,28 @@ import (
 // ledgerMark is no desktop's folder, since those have a dot.
 const ledgerMark = "ledger"
 
-func (a *Agent) markPath(dir string) string { return path.Join(a.cfg.MarkDir, path.Base(dir)) }
-
-// forget removes what is kept in memory of a desktop's folder, before the folder goes. It blocks.
-func (a *Agent) forget(dir string) error {
-	return cmp.Or(a.cfg.SpillFS.RemoveAll(a.markPath(dir)), a.cfg.SpillFS.RemoveAll(a.spillDir(dir)))
-}
-
 // fitToHost reports whether this node's copy has every acknowledged write, as far as the ledger (D4) and the peers (D8) can tell.
 func (d *desktop) fitToHost() bool {
-	if d.replica.Held().Compare(d.record.Floor) < 0 {
+	if d.held.Replica().Held().Compare(d.record.Floor) < 0 {
 		d.log.Error("this node's copy of the disk has lost acknowledged writes")
 		d.propose(ledger.Unlist{Name: d.name})
 		return false
 	}
-	return d.agent.ledger.Version < ledger.GuardedSince || d.replica.Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
+	return d.agent.ledger.Version < ledger.GuardedSince || d.held.Replica().Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
 }
 
 // witnesses returns the peers that a host's new daemon asks where they stand.
 func (d *desktop) witnesses() []cluster.Node {
 	return slices.DeleteFunc(ledger.NodesOf(d.record.Replicas), func(n cluster.Node) bool {
 		health := d.agent.ledger.Nodes[n].Health
-		return n == d.agent.cfg.Self.Node || health == ledger.Lost || health >= ledger.Gone && !d.replica.Unmarked()
+		return n == d.agent.cfg.Self.Node || health == ledger.Lost || health >= ledger.Gone && !d.held.Replica().Unmarked()
 	})
 }
 
 // syncMark keeps a replica that cannot vouch for itself from answering a failover or a cutover's poll as a listed one.
 func (d *desktop) syncMark() {
-	if d.replica != nil && d.replica.Unmarked() && (!d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt != nil) {
-		d.replica.Disown()
+	if d.held.Replica() != nil && d.held.Replica().Unmarked() && (!d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt != nil) {
+		d.held.Replica().Disown()
 	}
 }
 

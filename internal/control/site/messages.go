@@ -5,6 +5,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -32,11 +33,11 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	70: Paused{}, 71: PausedHeard{},
 
-	80: Purge{}, 81: Purged{},
+	80: copies.Purge{}, 81: copies.Purged{},
 
-	90: Checkpoint{}, 91: AmILost{}, 92: NotLost{},
+	90: copies.Checkpoint{}, 91: AmILost{}, 92: NotLost{},
 
-	93: AskKept{}, 94: Kept{}, 95: Borrow{}, 96: AskPart{}, 97: Part{},
+	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
 })
 
 // Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.
@@ -52,7 +53,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
 		return wan.Control
-	case Sounding, replica.Message, Checkpoint, AskKept, Kept, Borrow, AskPart, Part:
+	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed, handoff.Doubt, handoff.Cede:
 		return wan.Relayed

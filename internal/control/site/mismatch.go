@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // A source audits a desktop's memory after it has left, and so tells the site that now has the move's record.
@@ -39,7 +40,7 @@ func (a *Agent) ReportMismatch(c ledger.Mismatch) {
 			delete(a.mismatches, c)
 		} else if a.mismatches[c] {
 			a.mismatched(Mismatch{Mismatch: c, From: a.cfg.Self.Node})
-			a.cfg.Loop.After(max(waited/8, taskRepeat), repeat)
+			a.cfg.Loop.After(max(waited/8, port.Repeat), repeat)
 		}
 	}
 	repeat()
@@ -48,13 +49,13 @@ func (a *Agent) ReportMismatch(c ledger.Mismatch) {
 func (a *Agent) mismatched(m Mismatch) {
 	switch rec := a.ledger.Desktop(m.Name); {
 	case rec.Presence == ledger.Resident:
-		proposeOnce(a, m.Mismatch, func(err error) {
+		port.ProposeOnce(a.node, m.Mismatch, func(err error) {
 			if err == nil {
 				a.Send(m.From, MismatchHeard{m.Mismatch})
 			}
 		})
 	case rec.Presence == ledger.Away && m.Hops < mismatchHops:
 		m.Hops++
-		a.sendSite(rec.Site, a.cfg.Rand.IntN(1<<16), m)
+		a.node.SendSite(rec.Site, a.cfg.Rand.IntN(1<<16), m)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 const (
@@ -52,7 +53,7 @@ func (m *muster) ask() {
 	for range min(len(names), maxMustered) {
 		m.turn++
 		name := names[m.turn%len(names)]
-		m.agent.sendSite(m.agent.ledger.Registrar(name), m.agent.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.agent.cfg.Self.Node, Name: name})
+		m.agent.node.SendSite(m.agent.ledger.Registrar(name), m.agent.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.agent.cfg.Self.Node, Name: name})
 	}
 }
 
@@ -65,6 +66,6 @@ func (m *muster) answered(by cluster.Site, l Located) {
 	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.agent.site() || l.Epoch <= rec.Epoch {
 		delete(m.pending, l.Name)
 	} else {
-		proposeOnce(m.agent, ledger.Learn{Sighting: l.Sighting}, nil)
+		port.ProposeOnce(m.agent.node, ledger.Learn{Sighting: l.Sighting}, nil)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 const maxRoll = 128 // sightings in one message
@@ -75,7 +76,7 @@ func (m *nameSync) repeat() {
 			m.ask(site)
 		}
 	}
-	m.alarm.In(backOff(m.agent.now().Sub(m.began)))
+	m.alarm.In(port.BackOff(m.agent.now().Sub(m.began)))
 }
 
 func (m *nameSync) ask(site cluster.Site) {
@@ -87,7 +88,7 @@ func (m *nameSync) ask(site cluster.Site) {
 	case call.search != 0:
 		m.inquire(site, call)
 	default:
-		m.agent.sendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round})
+		m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round})
 	}
 }
 
@@ -99,7 +100,7 @@ func (m *nameSync) inquire(site cluster.Site, call *rollCall) {
 		if seen, ok := call.located[name]; ok {
 			roll = append(roll, seen)
 		} else {
-			m.agent.sendSite(site, m.agent.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.agent.cfg.Self.Node, Name: name, After: math.MaxUint64})
+			m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.agent.cfg.Self.Node, Name: name, After: math.MaxUint64})
 		}
 	}
 	if len(roll) == len(names) {

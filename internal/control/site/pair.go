@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // In a cutover onto a pair of replicas the host may say NO although OPEN has been logged. So OPEN
@@ -13,14 +14,14 @@ import (
 
 func (s sourcePort) Withdraw(reason string) {
 	s.p.reason = reason
-	proposeOnce(s.p.d.agent, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
+	port.ProposeOnce(s.p.d.agent.node, ledger.Withdraw{Name: s.p.d.name, Epoch: s.p.epoch}, nil)
 }
 
 // testify adds to a replica's vote what its disk shows of the new host.
 func (v *arrival) testify(msg any) any {
 	vote, ok := msg.(handoff.Vote)
-	if a := v.d.record.Attempt; ok && a.Inbound() && a.Paired && v.d.replica != nil {
-		vote.Ran = v.ran || v.d.replica.Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's
+	if a := v.d.record.Attempt; ok && a.Inbound() && a.Paired && v.d.held.Replica() != nil {
+		vote.Ran = v.ran || v.d.held.Replica().Stamp().Position.Term.Epoch == a.Epoch && v.d.record.Term.Epoch < a.Epoch // and so no keeper's
 		return vote
 	}
 	return msg
@@ -38,7 +39,7 @@ func (e *task) askSource(voter cluster.Member) {
 			e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
 		}
 	} else {
-		e.agent.sendSite(from, e.turn, handoff.Doubt{ID: handoff.ID{Desktop: e.name, Epoch: a.Epoch}})
+		e.agent.node.SendSite(from, e.turn, handoff.Doubt{ID: handoff.ID{Desktop: e.name, Epoch: a.Epoch}})
 	}
 }
 
@@ -50,12 +51,12 @@ func (a *Agent) doubted(from cluster.Node, q handoff.Doubt) {
 	case rec.Attempt != nil && rec.Attempt.Epoch == q.Epoch && rec.Attempt.Ceded:
 		a.Send(from, handoff.Cede{ID: q.ID})
 	default:
-		proposeOnce(a, ledger.Cede{Name: q.Desktop, Epoch: q.Epoch}, nil)
+		port.ProposeOnce(a.node, ledger.Cede{Name: q.Desktop, Epoch: q.Epoch}, nil)
 	}
 }
 
 func (a *Agent) ceded(from cluster.Node, y handoff.Cede) {
 	if attempt := a.ledger.Desktop(y.Desktop).Attempt; attempt.Inbound() && attempt.Epoch == y.Epoch && attempt.From.Node.Site() == from.Site() {
-		proposeOnce(a, ledger.Close{Name: y.Desktop, Epoch: y.Epoch, Moved: !y.Stayed}, nil)
+		port.ProposeOnce(a.node, ledger.Close{Name: y.Desktop, Epoch: y.Epoch, Moved: !y.Stayed}, nil)
 	}
 }

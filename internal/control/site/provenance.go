@@ -1,28 +1,19 @@
 package site
 
 import (
-	"cmp"
 	"encoding/binary"
-	"path"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
-	"github.com/driftdesk/driftdesk/internal/storage/mark"
-	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // After a power cut no replica is listed, and two that were restored could hide acknowledged writes.
 // So each says what its node can tell of where its files come from, and a failover raises an alarm unless that is all as a power cut leaves it.
 
-const (
-	// imprintFile, in a desktop's folder, holds a mark.Imprint of itself.
-	imprintFile = "imprint"
-
-	// oneMoment is the most by which the dates of one power cut differ between nodes.
-	oneMoment = 20 * time.Second
-)
+// oneMoment is the most by which the dates of one power cut differ between nodes.
+const oneMoment = 20 * time.Second
 
 // Provenance is what a node that has restarted knows of a replica's files.
 type Provenance struct {
@@ -32,48 +23,16 @@ type Provenance struct {
 	Leased, Ran time.Time `cbor:",omitzero"`
 }
 
-// origins is what the daemon found as it started.
-type origins struct {
-	ran    time.Time
-	copied []string // folders of desktops
-}
-
-// findOrigins blocks.
-func (a *Agent) findOrigins(folders []string) (o origins) {
-	if content, _ := vfs.ReadFile(a.cfg.FS, probePath(a.cfg.Dir)); len(content) == page.Size && binary.LittleEndian.Uint64(content[probeRan:]) != 0 {
-		o.ran = time.Unix(0, int64(binary.LittleEndian.Uint64(content[probeRan:]))).UTC()
+// lastRan returns the date at which an earlier daemon last wrote to the disk, or zero. It blocks.
+func lastRan(cfg Config) time.Time {
+	if content, _ := vfs.ReadFile(cfg.FS, probePath(cfg.Dir)); len(content) == page.Size && binary.LittleEndian.Uint64(content[probeRan:]) != 0 {
+		return time.Unix(0, int64(binary.LittleEndian.Uint64(content[probeRan:]))).UTC()
 	}
-	for _, folder := range folders {
-		if dir := path.Join(a.desktopsDir(), folder); !a.cfg.Intact && (copied(a.cfg.FS, dir) || store.Backdated(a.cfg.FS, path.Join(dir, "disk"))) {
-			o.copied = append(o.copied, folder)
-		}
-	}
-	return o
+	return time.Time{}
 }
 
 func (d *desktop) provenance() Provenance {
-	return Provenance{slices.Contains(d.agent.origins.copied, Folder(d.name, d.replicaID)), d.agent.stopped, d.agent.origins.ran}
-}
-
-// copied reports whether a desktop's folder has an imprint that does not fit. It blocks.
-func copied(fs vfs.FS, dir string) bool {
-	name := path.Join(dir, imprintFile)
-	content, _ := vfs.ReadFile(fs, name)
-	return len(content) == mark.ImprintSize && slices.Max(content) != 0 && !mark.ReadImprint(content).Fits(fs, name)
-}
-
-// imprint gives a desktop's folder an imprint that fits, unless it has one. It blocks.
-func imprint(fs vfs.FS, dir string) error {
-	name := path.Join(dir, imprintFile)
-	if content, _ := vfs.ReadFile(fs, name); len(content) == mark.ImprintSize && mark.ReadImprint(content).Fits(fs, name) {
-		return nil
-	}
-	f, err := fs.Create(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return cmp.Or(mark.WriteImprint(f), f.Sync())
+	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran}
 }
 
 // onePowerCut reports whether the disks all stopped at one moment. Restored ones stop at their backup's, and one that lags at an earlier one.

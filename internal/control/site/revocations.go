@@ -34,7 +34,7 @@ func (a *Agent) announceRevocations() {
 	a.announced++
 	for _, site := range slices.Sorted(maps.Keys(owed)) {
 		if all := a.withAges(owed[site]); leading {
-			a.sendSite(site, a.announced, Revoked{all[:min(len(all), maxRevocations)]})
+			a.node.SendSite(site, a.announced, Revoked{all[:min(len(all), maxRevocations)]})
 		}
 	}
 	a.announceAlarm.In(announceRepeat)

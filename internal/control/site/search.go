@@ -116,7 +116,7 @@ func (a *Agent) answer(q Locate) {
 	l.Exit = a.exitFor(q)
 	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
 		q.After = l.Epoch
-		a.sendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)
+		a.node.SendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)
 	}
 }
 
@@ -167,7 +167,7 @@ func (s *search) repeat() {
 		sites = append(slices.Clip(sites), s.latest.Site)
 	}
 	for _, site := range sites {
-		s.agent.sendSite(site, s.turn+int(s.query.Search>>48), s.query)
+		s.agent.node.SendSite(site, s.turn+int(s.query.Search>>48), s.query)
 	}
 	s.agent.cfg.Loop.After(locateRepeat*time.Duration(1+len(s.agent.searches)/fewSearches), s.repeat)
 }

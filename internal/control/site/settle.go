@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // A settlement is the state of S1 or S3 for one attempt.
@@ -47,9 +48,9 @@ func (e *task) settle(leading bool) {
 	case e.agent.ledger.Stranded(e.record):
 		e.canvass()
 	default:
-		e.agent.sendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
+		e.agent.node.SendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}
-	e.alarm.In(taskRepeat)
+	e.alarm.In(port.Repeat)
 }
 
 // InDoubt reports whether a desktop may already run at another site, and this one has waited too long for the verdict.
@@ -118,7 +119,7 @@ func (a *Agent) inquired(from cluster.Node, q handoff.Inquiry) {
 	case settled:
 		a.Send(from, handoff.Verdict{ID: q.ID, Moved: moved, Highest: rec.Highest})
 	default:
-		proposeOnce(a, ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
+		port.ProposeOnce(a.node, ledger.Bar{Name: q.Desktop, Epoch: q.Epoch}, nil)
 	}
 }
 
@@ -130,7 +131,7 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 		}
 	}
 	if attempt := a.ledger.Desktop(v.Desktop).Attempt; attempt != nil && attempt.Epoch == v.Epoch && attempt.To.Site() == from.Site() {
-		proposeOnce(a, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
+		port.ProposeOnce(a.node, ledger.Close{Name: v.Desktop, Epoch: v.Epoch, Moved: v.Moved, Highest: v.Highest}, confirm)
 	} else {
 		confirm(nil)
 	}
@@ -138,6 +139,6 @@ func (a *Agent) judged(from cluster.Node, v handoff.Verdict) {
 
 func (a *Agent) confirmed(from cluster.Node, c handoff.Closed) {
 	if slices.Contains(a.ledger.Desktop(c.Desktop).Owed, ledger.Owed{Epoch: c.Epoch, Site: from.Site()}) {
-		proposeOnce(a, ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
+		port.ProposeOnce(a.node, ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
 	}
 }

@@ -98,10 +98,10 @@ func (d *desktop) shunning() bool {
 // reportRot keeps the ledger up to date with the block that no replica can supply, so that an operator hears of it (D5).
 func (d *desktop) reportRot() {
 	var rot store.RotError
-	if d.replica != nil && d.replica.Lost() != nil {
-		rot = *d.replica.Lost()
+	if d.held.Replica() != nil && d.held.Replica().Lost() != nil {
+		rot = *d.held.Replica().Lost()
 	}
-	if rot != d.record.Rot && (rot != store.RotError{} || d.replica != nil && d.replica.Mended(d.record.Rot)) {
+	if rot != d.record.Rot && (rot != store.RotError{} || d.held.Replica() != nil && d.held.Replica().Mended(d.record.Rot)) {
 		d.propose(ledger.SetRot{Name: d.name, Epoch: d.record.Epoch, Rot: rot})
 	}
 }

@@ -122,7 +122,7 @@ func (s *standing) ask() {
 
 func (s *standing) askSome(sites []cluster.Site, nonce uint64) {
 	for _, i := range s.agent.cfg.Rand.Perm(len(sites))[:min(len(sites), askSites)] {
-		s.agent.sendSite(sites[i], s.agent.cfg.Rand.IntN(1<<16), AmILost{nonce})
+		s.agent.node.SendSite(sites[i], s.agent.cfg.Rand.IntN(1<<16), AmILost{nonce})
 	}
 }
 

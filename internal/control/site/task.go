@@ -2,18 +2,13 @@ package site
 
 import (
 	"slices"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-)
-
-const (
-	taskRepeat = 100 * time.Millisecond
-	taskAtMost = 2 * time.Second // between repeats to a site that stays silent
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // A task is the work that a record asks of its site as a whole: settling an attempt,
@@ -68,25 +63,20 @@ func (e *task) run() {
 	}
 	e.askTwins()
 	for _, owed := range rec.Owed {
-		e.agent.sendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
+		e.agent.node.SendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
 	}
 	for _, site := range rec.Tell {
 		if !rec.Held {
-			e.agent.sendSite(site, e.turn, Notice{rec.News()})
+			e.agent.node.SendSite(site, e.turn, Notice{rec.News()})
 		}
 	}
 	for _, site := range e.agent.ledger.ToAsk(rec) {
-		e.agent.sendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
+		e.agent.node.SendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
 	}
 	if claim, ok := e.agent.claim(e.name); ok {
-		e.agent.sendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)
+		e.agent.node.SendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)
 	}
-	e.alarm.In(backOff(e.agent.now().Sub(e.since)))
-}
-
-// backOff returns the time until the next repeat of a message that has been unanswered for so long.
-func backOff(waited time.Duration) time.Duration {
-	return min(max(waited/8, taskRepeat), taskAtMost)
+	e.alarm.In(port.BackOff(e.agent.now().Sub(e.since)))
 }
 
 // propose submits c unless an earlier one is in flight.

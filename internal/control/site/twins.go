@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // askTwins asks each site that may have a twin of the desktop what it has (N6). A lost site has nothing.
@@ -15,7 +16,7 @@ func (e *task) askTwins() {
 		if e.agent.ledger.Vanished(twin.Site) {
 			e.settleTwin(ledger.SettleTwin{By: twin.Site, Sighting: ledger.Sighting{Name: e.name}})
 		} else if e.record.Attempt == nil {
-			e.agent.sendSite(twin.Site, e.turn, Locate{Search: e.twinSearch, Seeker: e.agent.cfg.Self.Node, Name: e.name, After: math.MaxUint64, Twin: e.record.Sighting().Epoch})
+			e.agent.node.SendSite(twin.Site, e.turn, Locate{Search: e.twinSearch, Seeker: e.agent.cfg.Self.Node, Name: e.name, After: math.MaxUint64, Twin: e.record.Sighting().Epoch})
 		}
 	}
 }
@@ -33,7 +34,7 @@ func (a *Agent) exitFor(q Locate) ledger.Exit {
 		return ledger.Exit{}
 	}
 	if twin, _ := rec.Twin(at); twin.Epoch < q.Twin {
-		proposeOnce(a, ledger.NoteTwin{Sighting: ledger.Sighting{Name: q.Name, Site: at, Epoch: q.Twin}}, nil)
+		port.ProposeOnce(a.node, ledger.NoteTwin{Sighting: ledger.Sighting{Name: q.Name, Site: at, Epoch: q.Twin}}, nil)
 		return ledger.Exit{}
 	}
 	return rec.Exit(at)

@@ -89,7 +89,7 @@ func (s *orderRunner) tell() {
 	defer s.follow()
 	if _, leading := s.agent.member.Leading(); leading {
 		for _, site := range slices.Sorted(maps.Keys(s.agent.ledger.OwedPauses)) {
-			s.agent.sendSite(site, s.agent.cfg.Rand.IntN(1<<16), Paused{s.agent.ledger.OwedPauses[site]})
+			s.agent.node.SendSite(site, s.agent.cfg.Rand.IntN(1<<16), Paused{s.agent.ledger.OwedPauses[site]})
 		}
 	}
 }

@@ -114,8 +114,8 @@ func (v *vitals) sync() {
 
 func (v *vitals) waiting() (longest time.Duration) {
 	for _, d := range v.agent.desktops {
-		if d.replica != nil {
-			longest = max(longest, d.replica.Waiting())
+		if d.held.Replica() != nil {
+			longest = max(longest, d.held.Replica().Waiting())
 		}
 	}
 	return longest

@@ -35,7 +35,7 @@ func (d *desktop) copyAhead(to cluster.Site) {
 			disk, err := read(r)
 			tree := r.Store().Tree() // which lacks the writes that are only staged
 			if err == nil && !slices.ContainsFunc(disk, func(b store.Block) bool { return tree.Get(b.Number) != b.Hash }) {
-				c := host.agent.Moment(d.name, host.Wall())
+				c := host.agent.Copies().Moment(d.name, host.Wall())
 				c.Root = tree.Root()
 				for _, keeper := range d.w.roster.Nodes(to) {
 					host.send(keeper, refresh{ledger.Keep{Sighting: rec.Sighting(), Spec: rec.Spec}, disk, c})
@@ -59,7 +59,7 @@ func (m refresh) arrive(at *daemon, _ cluster.Node) {
 // errIfNoCheckpoint names a node of a site that has no checkpoint from the given time or later.
 func (d *desktop) errIfNoCheckpoint(at cluster.Site, since time.Time) error {
 	for _, n := range d.w.site(at) {
-		if c, ok := n.daemon.agent.Checkpoint(d.name, d.id); !ok || c.At.Before(since) {
+		if c, ok := n.daemon.agent.Copies().Checkpoint(d.name, d.id); !ok || c.At.Before(since) {
 			return fmt.Errorf("%s has no new checkpoint of %s", n, d.name)
 		}
 	}

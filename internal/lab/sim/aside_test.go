@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -27,9 +28,9 @@ func (s stage) staysBereft(at cluster.Site) {
 func (s stage) savedOn(n *node, d *desktop) error {
 	require.Len(s, n.aside(d), 1)
 	dir := path.Join(dataDir, "aside", n.aside(d)[0])
-	label, err := site.ReadLabel(n.fs, dir)
+	label, err := copies.ReadLabel(n.fs, dir)
 	require.NoError(s, err)
-	saved, err := site.OpenCopy(n.fs, dir, label.DiskBytes)
+	saved, err := copies.OpenCopy(n.fs, dir, label.DiskBytes)
 	require.NoError(s, err)
 	var content []store.Block
 	content, err = saved.Get(blocks)
@@ -226,6 +227,6 @@ func TestAFileOfAnyNameInAsideIsReportedInText(t *testing.T) {
 		s.stormy = true
 		n.crashDaemon().heal()
 		s.rest()
-		require.Equal(s, []ledger.Aside{{Name: "m?ller", ID: "raw", Doubt: ledger.Unlisted}, {Name: "notes", Doubt: ledger.Unlisted}}, n.daemon.agent.Aside())
+		require.Equal(s, []ledger.Aside{{Name: "m?ller", ID: "raw", Doubt: ledger.Unlisted}, {Name: "notes", Doubt: ledger.Unlisted}}, n.daemon.agent.Copies().Aside())
 	})
 }

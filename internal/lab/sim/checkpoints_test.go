@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -28,7 +29,7 @@ func (s stage) checkpointed() []*node {
 		if !n.serving() {
 			return true
 		}
-		_, kept := n.daemon.agent.Checkpoint(s.d.name, s.d.id)
+		_, kept := n.daemon.agent.Copies().Checkpoint(s.d.name, s.d.id)
 		return !kept
 	})
 }
@@ -135,7 +136,7 @@ func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
 	for name, at := range map[string]any{"before the pause": handoff.Prepared{}, "in the pause": handoff.Ready{}, "after the release": handoff.Release{}} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover}, 2**plays, func(s stage) {
-				twin, purge := s.node("c/1").daemon, site.Purge{Sighting: s.d.record.Sighting()}
+				twin, purge := s.node("c/1").daemon, copies.Purge{Sighting: s.d.record.Sighting()}
 				purge.Site, purge.Epoch = "c", purge.Epoch+1<<20
 				repeat := func() {
 					for range 40 {
@@ -192,7 +193,7 @@ func TestAStandbyIsWholeAgainAfterFaultsInItsRepair(t *testing.T) {
 		d.writeOff("b/1", "b/2", "b/3")
 		d.faults = nil
 		for range 3 {
-			cancel := s.when(pick[any](s.world, site.Kept{}, site.Borrow{}, site.AskPart{}, site.Part{}), func(p packet) {
+			cancel := s.when(pick[any](s.world, copies.Kept{}, copies.Borrow{}, copies.AskPart{}, copies.Part{}), func(p packet) {
 				n := pick(s.world, s.byName[p.from.Node], p.to)
 				f := pick(s.world, (*node).crash, (*node).crashDaemon, (*node).pause, (*node).unplug, (*node).fillDisk)(n)
 				s.after(s.between(0, 2*s.failoverAfter), f.heal)
@@ -236,7 +237,7 @@ func TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside(t *testing.T) {
 	for _, nodes := range []int{3, 4} {
 		playOn(t, withSpares(nodes), *plays, func(s stage) {
 			d := newDisaster(s)
-			rec, missed := s.record("a/1"), lose[site.Checkpoint](s)
+			rec, missed := s.record("a/1"), lose[copies.Checkpoint](s)
 			keeper := s.node(rec.Host.Node)
 			agent := keeper.daemon.agent
 			keeper.daemon.post(func() {
@@ -250,7 +251,7 @@ func TestALaterCheckpointOnANodeThatMissedTheRecoveryIsSetAside(t *testing.T) {
 			d.recoverAt("a")
 			d.recovered()
 			away.heal()
-			s.until("the node has set its checkpoint aside", restWithin, func() bool { return keeper.serving() && len(keeper.daemon.agent.Aside()) == 1 })
+			s.until("the node has set its checkpoint aside", restWithin, func() bool { return keeper.serving() && len(keeper.daemon.agent.Copies().Aside()) == 1 })
 			s.d.remove()
 		})
 	}
@@ -264,7 +265,7 @@ func TestALaterCheckpointAtAnotherSiteIsSetAside(t *testing.T) {
 		d.recovered()
 		s.tour("c")
 		for _, n := range s.site("c") {
-			require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Aside())
+			require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Copies().Aside())
 		}
 		s.d.remove()
 	})

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 func (d *desktop) remove()         { d.order(ledger.Delete{Name: d.name}) }
@@ -66,13 +66,13 @@ func (w *world) noteErasures(d *daemon) {
 // holds reports whether the node's disk has a folder of the desktop.
 func (n *node) holds(d *desktop) bool {
 	folders, _ := n.fs.List(path.Join(dataDir, "desktops"))
-	return slices.Contains(folders, site.Folder(d.name, d.id)) || len(n.aside(d)) > 0
+	return slices.Contains(folders, copies.Folder(d.name, d.id)) || len(n.aside(d)) > 0
 }
 
 // aside returns the folders of the desktop that the node has set aside.
 func (n *node) aside(d *desktop) []string {
 	folders, _ := n.fs.List(path.Join(dataDir, "aside"))
-	return slices.DeleteFunc(folders, func(f string) bool { return !strings.HasPrefix(f, site.Folder(d.name, d.id)+"@") })
+	return slices.DeleteFunc(folders, func(f string) bool { return !strings.HasPrefix(f, copies.Folder(d.name, d.id)+"@") })
 }
 
 // waitingOn returns the nodes and sites that the ledgers list as having yet to erase a desktop.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // The world itself fails a folder that is left.
@@ -36,7 +36,7 @@ func TestASourceWhoseReplicaIsWipedInDoubtKeepsNoCheckpointOfThat(t *testing.T) 
 		s.keepsWriting(soon)
 		s.stormy = true
 		s.atStep(handoff.Release{}, "b/1")
-		unheard, spread := lose[handoff.Verdict](s), see[site.Checkpoint](s, from("a/1"))
+		unheard, spread := lose[handoff.Verdict](s), see[copies.Checkpoint](s, from("a/1"))
 		s.runsOn("b/1", soon)
 		source := s.node("a/1")
 		left := source.daemon.agent.Replica(s.d.name).Tree().Root()
@@ -45,7 +45,7 @@ func TestASourceWhoseReplicaIsWipedInDoubtKeepsNoCheckpointOfThat(t *testing.T) 
 		unheard.stop()
 		s.rest()
 		for _, p := range spread.packets {
-			require.Equal(s, left, p.msg.(site.Checkpoint).Checkpoint.Root)
+			require.Equal(s, left, p.msg.(copies.Checkpoint).Checkpoint.Root)
 		}
 	})
 }

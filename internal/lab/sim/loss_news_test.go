@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
@@ -103,7 +104,7 @@ func TestAStandbysSiteFindsOutWhatBecameOfALostSitesDesktop(t *testing.T) {
 				s.tour("c", "b")
 				s.run(soon)
 				s.stormy = true
-				lose[site.Purge](s, to("c"))
+				lose[copies.Purge](s, to("c"))
 				if erased {
 					s.command("b", ledger.Delete{Name: s.d.name})
 				} else {
@@ -151,11 +152,11 @@ func TestAStandbySetsItsCheckpointAsideWhenItsDesktopHasGoneBack(t *testing.T) {
 		s.run(time.Second)
 		s.tour("a") // which ends the checkpoint
 		for _, n := range s.site("a") {
-			require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Aside())
+			require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Copies().Aside())
 			folders, err := n.fs.List(dataDir + "/aside")
 			require.NoError(s, err)
 			require.Len(s, folders, 1)
-			kept, err := site.OpenCopy(n.fs, dataDir+"/aside/"+folders[0], s.d.spec().DiskBytes)
+			kept, err := copies.OpenCopy(n.fs, dataDir+"/aside/"+folders[0], s.d.spec().DiskBytes)
 			require.NoError(s, err)
 			require.True(s, kept.Whole)
 			require.NotZero(s, kept.Checkpoint.At, "it says which moment it is of")

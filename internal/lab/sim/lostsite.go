@@ -82,7 +82,7 @@ func (d *desktop) checkpointHolders() []*node {
 		if n.daemon == nil {
 			return true
 		}
-		_, kept := n.daemon.agent.Checkpoint(d.name, d.id)
+		_, kept := n.daemon.agent.Copies().Checkpoint(d.name, d.id)
 		return !kept
 	})
 }
@@ -114,12 +114,12 @@ func (d *desktop) recover() {
 	n := pick(w, holders...)
 	agent := n.daemon.agent
 	n.daemon.post(func() {
-		c, _ := agent.Checkpoint(d.name, d.id)
-		agent.Propose(agent.Adoption(latest), func(err error) {
+		c, _ := agent.Copies().Checkpoint(d.name, d.id)
+		agent.Propose(agent.Copies().Adoption(latest), func(err error) {
 			if err != nil {
 				return
 			}
-			agent.RollBack(d.name, d.id, c.Root, true, func(r ledger.Recover, err error) {
+			agent.Copies().RollBack(d.name, d.id, c.Root, true, func(r ledger.Recover, err error) {
 				if r.Recovery.Standbys = standbys; err == nil {
 					w.late(n, r)
 				}

@@ -75,10 +75,10 @@ func (d *disaster) recoverAt(site cluster.Site) {
 	}
 	agent := n.daemon.agent
 	n.daemon.post(func() {
-		c, _ := agent.Checkpoint(d.d.name, d.d.id)
-		agent.Propose(agent.Adoption(d.last), func(err error) {
+		c, _ := agent.Copies().Checkpoint(d.d.name, d.d.id)
+		agent.Propose(agent.Copies().Adoption(d.last), func(err error) {
 			if err == nil {
-				agent.RollBack(d.d.name, d.d.id, c.Root, true, func(r ledger.Recover, err error) {
+				agent.Copies().RollBack(d.d.name, d.d.id, c.Root, true, func(r ledger.Recover, err error) {
 					if r.Recovery.Standbys = []cluster.Site{"a", "c", "d"}; err == nil {
 						for _, n := range d.site(site) {
 							if !slices.Contains(ledger.NodesOf(r.Replicas), n.name) {
@@ -220,7 +220,7 @@ func TestNothingButAnOperatorEndsALostDesktopsStandbys(t *testing.T) {
 		s.staysStopped(time.Minute)
 		require.ErrorIs(s, fed, replica.ErrFenced)
 		for _, n := range slices.Concat(s.site("a"), s.site("c")) {
-			_, kept := n.daemon.agent.Checkpoint(s.d.name, s.d.id)
+			_, kept := n.daemon.agent.Copies().Checkpoint(s.d.name, s.d.id)
 			require.True(s, kept, n)
 		}
 

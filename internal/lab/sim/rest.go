@@ -196,7 +196,7 @@ func (w *world) litter() error {
 				return fmt.Errorf("%s has set %v aside", n, aside)
 			}
 			if d.exists() && slices.Contains(d.record.Copies(), n.name) {
-				want = append(want, path.Base(n.daemon.agent.Dir(d.name, d.id)))
+				want = append(want, path.Base(n.daemon.agent.Copies().Dir(d.name, d.id)))
 				if err := d.audit(n); err != nil {
 					return fmt.Errorf("the copy of %s on %s: %w", d.name, n, err)
 				}

@@ -33,7 +33,7 @@ func (s stage) reboots(change func(*node)) {
 
 func (s stage) hasSetLaterAside(nodes ...*node) {
 	for _, n := range nodes {
-		require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Aside(), n)
+		require.Equal(s, []ledger.Aside{{Name: s.d.name, ID: s.d.id, Doubt: ledger.Later}}, n.daemon.agent.Copies().Aside(), n)
 		require.Len(s, n.aside(s.d), 1, n)
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 var greeting = Hello{
@@ -63,7 +63,7 @@ func FuzzFrames(f *testing.F) {
 			if frame.Check(ledger.Spec{}, false) == nil {
 				require.Positive(t, hashtree.New(page.Count(frame.Spec.MemoryBytes)).Pages())
 				require.Positive(t, hashtree.New(page.Count(frame.Spec.DiskBytes)).Pages())
-				require.Equal(t, "dir", filepath.Dir(filepath.Join("dir", site.Folder(frame.Sighting.Name, frame.Spec.ID))))
+				require.Equal(t, "dir", filepath.Dir(filepath.Join("dir", copies.Folder(frame.Sighting.Name, frame.Spec.ID))))
 			}
 		case Describe:
 			if children, err := hashtree.New(1000).Children(frame.Branches); err == nil {

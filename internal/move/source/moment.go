@@ -36,7 +36,7 @@ func (m *Mirror) TakeMoment(ctx context.Context, limit int, partly bool) (*Parce
 	var moment *ledger.Checkpoint
 	s.cfg.Site.Do(func() { // a replica that another host has begun to mend is a mixture, and one without a lease may be far behind
 		if agent := s.cfg.Site.Agent; agent.Current() && agent.Hosting(s.Record.Name).Epoch == s.Record.Epoch {
-			moment = new(agent.Moment(s.Record.Name, at))
+			moment = new(agent.Copies().Moment(s.Record.Name, at))
 		}
 	})
 	if moment == nil {

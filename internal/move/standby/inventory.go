@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // A new standby displaces only those of less than this part of its worth. Equals would displace each other for ever.
@@ -100,8 +100,8 @@ func (s *Shelf) holdings() (holdings []holding) {
 			if d.Presence != ledger.Away || !slices.Contains(d.Copies(), agent.Self().Node) {
 				continue
 			}
-			memory := filepath.Join(s.cfg.Dir, site.Folder(d.Name, sized(d.Spec).ID))
-			h := holding{record: d, dirs: []string{agent.Dir(d.Name, d.Spec.ID), memory}, worth: d.WorthAt(time.Now())}
+			memory := filepath.Join(s.cfg.Dir, copies.Folder(d.Name, sized(d.Spec).ID))
+			h := holding{record: d, dirs: []string{agent.Copies().Dir(d.Name, d.Spec.ID), memory}, worth: d.WorthAt(time.Now())}
 			if h.orphaned = agent.State().Orphaned(d); d.Attempt != nil || h.orphaned { // so that others go in its place
 				h.worth = ledger.Coming
 			}

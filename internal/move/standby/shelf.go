@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -65,7 +66,7 @@ func OpenShelf(cfg Config) (*Shelf, error) {
 	}
 	folders, err := vfs.OS.List(cfg.Dir)
 	for _, folder := range folders {
-		name, id := site.SplitFolder(folder)
+		name, id := copies.SplitFolder(folder)
 		s.slot(name).state.id = id
 	}
 	return s, err
@@ -190,7 +191,7 @@ func (s *Shelf) Erase(name, id string) error {
 	} else if desktopOf(sl.status().id) == id { // otherwise the turn is a later desktop's, perhaps for good
 		return errors.New("its memory is in use")
 	}
-	return cmp.Or(os.RemoveAll(filepath.Join(s.cfg.Dir, site.Folder(name, id))), vfs.OS.SyncDir(s.cfg.Dir))
+	return cmp.Or(os.RemoveAll(filepath.Join(s.cfg.Dir, copies.Folder(name, id))), vfs.OS.SyncDir(s.cfg.Dir))
 }
 
 // tidy removes the copies that are not wanted, and closes those that are idle, until ctx ends.

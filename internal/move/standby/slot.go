@@ -13,8 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -171,7 +171,7 @@ func (sl *slot) view(ctx context.Context, id string) (*Memory, error) {
 	return nil, nil
 }
 
-func (sl *slot) path(id string) string { return filepath.Join(sl.dir, site.Folder(sl.name, id)) }
+func (sl *slot) path(id string) string { return filepath.Join(sl.dir, copies.Folder(sl.name, id)) }
 
 // open returns the copy, which is empty if there is none of that desktop or it is damaged.
 func (sl *slot) open(spec ledger.Spec) (m *Memory, err error) {

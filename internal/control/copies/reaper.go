@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"maps"
@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 const (
@@ -32,7 +33,8 @@ type (
 // The reaper ends deleted desktops when their time is up, and sees their copies erased.
 // Every node minds its own clock and its own disk, and the leader asks the other sites.
 type reaper struct {
-	agent             *Agent
+	node              *port.Node
+	folders           *Folders
 	expiring, erasing *loop.Alarm
 	votes             int               // in flight
 	busy              int               // with this node's copies
@@ -58,46 +60,46 @@ type chore struct {
 	warned     bool
 }
 
-func newReaper(a *Agent) *reaper {
-	s := &reaper{agent: a, chores: map[string]*chore{}, twins: map[string]ledger.Sighting{}}
-	s.expiring, s.erasing = loop.NewAlarm(a.cfg.Loop, s.expire), loop.NewAlarm(a.cfg.Loop, s.work)
+func newReaper(f *Folders) *reaper {
+	s := &reaper{node: f.node, folders: f, chores: map[string]*chore{}, twins: map[string]ledger.Sighting{}}
+	s.expiring, s.erasing = loop.NewAlarm(f.node.Loop, s.expire), loop.NewAlarm(f.node.Loop, s.work)
 	return s
 }
 
 // follow sets the alarms for as long as there is anything to wait for.
 func (s *reaper) follow() {
-	if s.agent.joined != 0 && s.agent.ledger.Restorable() > 0 {
+	if s.node.Joined() != 0 && s.node.State().Restorable() > 0 {
 		s.expiring.In(expireEvery)
 	}
-	if s.agent.joined != 0 && len(s.agent.ledger.Erasures)+len(s.chores) > 0 {
-		s.erasing.In(taskRepeat)
+	if s.node.Joined() != 0 && len(s.node.State().Erasures)+len(s.chores) > 0 {
+		s.erasing.In(port.Repeat)
 	}
 }
 
 func (s *reaper) expire() {
 	defer s.follow()
-	if s.votes > 0 || !s.agent.Current() {
+	if s.votes > 0 || !s.node.Current() {
 		return
 	}
 	s.countDown()
-	for _, name := range s.agent.ledger.Unattested(s.agent.cfg.Self.Node, s.agent.cfg.Loop.Wall()) {
+	for _, name := range s.node.State().Unattested(s.node.Self.Node, s.node.Loop.Wall()) {
 		s.votes++
-		s.agent.Propose(ledger.Attest{Name: name}, func(error) { s.votes-- })
+		s.node.Propose(ledger.Attest{Name: name}, func(error) { s.votes-- })
 	}
 }
 
 // countDown tells the ledger how much time has passed. Every node watches, so that a change of leader loses none.
 func (s *reaper) countDown() {
-	_, leading := s.agent.member.Leading()
+	leading := s.node.Leading()
 	watched := map[string]watchedCount{}
-	for _, name := range s.agent.ledger.Counting() {
-		w, count := s.counts[name], s.agent.ledger.Desktop(name).Deletion.Count
+	for _, name := range s.node.State().Counting() {
+		w, count := s.counts[name], s.node.State().Desktop(name).Deletion.Count
 		if w.Count != count {
-			w = watchedCount{count, s.agent.now()}
+			w = watchedCount{count, s.node.Now()}
 		}
-		if watched[name] = w; leading && count.Due(s.agent.now().Sub(w.since)) {
+		if watched[name] = w; leading && count.Due(s.node.Now().Sub(w.since)) {
 			s.votes++
-			s.agent.Propose(ledger.CountDown{Name: name, Seen: count, Passed: s.agent.now().Sub(w.since)}, func(error) { s.votes-- })
+			s.node.Propose(ledger.CountDown{Name: name, Seen: count, Passed: s.node.Now().Sub(w.since)}, func(error) { s.votes-- })
 		}
 	}
 	s.counts = watched
@@ -105,89 +107,89 @@ func (s *reaper) countDown() {
 
 func (s *reaper) work() {
 	defer s.follow()
-	_, leading := s.agent.member.Leading()
+	leading := s.node.Leading()
 	maps.DeleteFunc(s.chores, func(key string, c *chore) bool {
-		_, waiting := s.agent.ledger.Erasures[key]
+		_, waiting := s.node.State().Erasures[key]
 		return !waiting && !c.busy
 	})
-	if !s.agent.Current() {
+	if !s.node.Current() {
 		return
 	}
-	for _, e := range s.agent.ledger.ErasuresOf(func(e ledger.Erasure) bool { return s.owes(e) || leading && len(e.Sites) > 0 }) {
+	for _, e := range s.node.State().ErasuresOf(func(e ledger.Erasure) bool { return s.owes(e) || leading && len(e.Sites) > 0 }) {
 		c := s.chores[e.Key()]
 		if c == nil {
-			c = &chore{turn: s.agent.cfg.Rand.IntN(1 << 16)}
+			c = &chore{turn: s.node.Rand.IntN(1 << 16)}
 			s.chores[e.Key()] = c
 		}
 		if c.of.Index != e.Index || c.of.Epoch != e.Epoch {
-			c.of, c.since, c.due = e, s.agent.now(), 0
+			c.of, c.since, c.due = e, s.node.Now(), 0
 		}
-		if s.agent.now() < c.due || s.owes(e) && s.busy == maxErasing {
+		if s.node.Now() < c.due || s.owes(e) && s.busy == maxErasing {
 			continue
 		}
-		c.due, c.turn = s.agent.now().Add(backOff(s.agent.now().Sub(c.since))), c.turn+1
+		c.due, c.turn = s.node.Now().Add(port.BackOff(s.node.Now().Sub(c.since))), c.turn+1
 		if s.owes(e) && !c.busy {
 			s.erase(e, c)
 		}
 		for _, site := range e.Sites {
-			if leading && !s.agent.ledger.Desktop(e.Name).Held {
-				s.agent.sendSite(site, c.turn, Purge{e.Sighting})
+			if leading && !s.node.State().Desktop(e.Name).Held {
+				s.node.SendSite(site, c.turn, Purge{e.Sighting})
 			}
 		}
 	}
 }
 
-func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.agent.cfg.Self.Node) }
+func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.node.Self.Node) }
 
 // erase makes sure that this node has nothing of a desktop, and tells the ledger.
 // The replica has mostly gone by then, but only this waits for that to be durable.
 func (s *reaper) erase(e ledger.Erasure, c *chore) {
-	rec, d, dir := s.agent.ledger.Desktop(e.Name), s.agent.desktops[e.Name], s.agent.Dir(e.Name, e.ID)
-	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.agent.cfg.Self.Node)
-	if !wanted && (!s.agent.swept || s.agent.removing[dir] || d != nil && d.replica != nil && d.replicaID == e.ID || s.agent.asides.holdsUp(e)) {
+	rec, h, dir := s.node.State().Desktop(e.Name), s.folders.holdings[e.Name], s.folders.Dir(e.Name, e.ID)
+	wanted := rec.Spec.ID == e.ID && slices.Contains(rec.Copies(), s.node.Self.Node)
+	if !wanted && (!s.folders.swept || s.folders.removing[dir] || h != nil && h.replica != nil && h.replicaID == e.ID || s.folders.asides.holdsUp(e)) {
 		return
 	}
 	c.busy, s.busy = true, s.busy+1
 	finish := func(error) { c.busy, s.busy = false, s.busy-1 }
-	confirm := func() { s.agent.Propose(ledger.Erased{Name: e.Name, ID: e.ID, Index: e.Index}, finish) }
+	confirm := func() { s.node.Propose(ledger.Erased{Name: e.Name, ID: e.ID, Index: e.Index}, finish) }
 	if wanted { // again, since a restore
 		confirm()
 		return
 	}
-	if s.agent.asides.holds(e) {
+	if s.folders.asides.holds(e) {
 		e.Layer = page.Absent // which that copy needs, whether or not it has a label to say so
 	}
 	var err error
-	s.agent.removing[dir] = true
-	s.agent.cfg.Loop.Go(func() {
-		if err = s.agent.removeFolder(dir); err == nil {
-			err = s.agent.cfg.Erase(e)
+	s.folders.removing[dir] = true
+	s.node.Loop.Go(func() {
+		if err = s.folders.removeFolder(dir); err == nil {
+			err = s.folders.cfg.Erase(e)
 		}
 	}, func() {
-		delete(s.agent.removing, dir)
-		if s.agent.desktop(e.Name).reconcile(); err == nil {
+		delete(s.folders.removing, dir)
+		if s.folders.port.Reconcile(e.Name); err == nil {
 			confirm()
 			return
 		}
-		if finish(err); !c.warned && s.agent.now().Sub(c.since) > taskAtMost {
+		if finish(err); !c.warned && s.node.Now().Sub(c.since) > port.RepeatAtMost {
 			c.warned = true
-			s.agent.cfg.Log.Warn("cannot erase a deleted desktop's copy yet, and will keep trying", "desktop", e.Name, "error", err)
+			s.node.Log.Warn("cannot erase a deleted desktop's copy yet, and will keep trying", "desktop", e.Name, "error", err)
 		}
 	})
 }
 
 func (s *reaper) purge(from cluster.Node, p Purge) {
-	rec := s.agent.ledger.Desktop(p.Name)
+	rec := s.node.State().Desktop(p.Name)
 	if rec.Presence == ledger.Resident && rec.Spec.ID == p.ID && p.Epoch > rec.Epoch {
 		s.purgeResident(rec, p)
 	} else if s.twins[p.Name] == p.Sighting && rec.Site != p.Site && rec.Epoch < p.Epoch {
 		return // the standby is the real desktop's
-	} else if !s.agent.ledger.Heeded(p.Sighting) {
-		proposeOnce(s.agent, ledger.Purge(p), nil)
-	} else if e, _ := s.agent.ledger.Erasure(p.Name, p.ID); p.Deleted && s.agent.ledger.MustEraseAside(p.Name, p.ID) {
-		proposeOnce(s.agent, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
+	} else if !s.node.State().Heeded(p.Sighting) {
+		port.ProposeOnce(s.node, ledger.Purge(p), nil)
+	} else if e, _ := s.node.State().Erasure(p.Name, p.ID); p.Deleted && s.node.State().MustEraseAside(p.Name, p.ID) {
+		port.ProposeOnce(s.node, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
 	} else if len(e.Nodes) == 0 {
-		s.agent.Send(from, Purged(p))
+		s.node.Send(from, Purged(p))
 	}
 }
 
@@ -195,22 +197,18 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 // or an open attempt has moved it. In that case the verdict may never come, and it must not resume here (S4).
 func (s *reaper) purgeResident(rec *ledger.Desktop, p Purge) {
 	a := rec.Attempt
-	var own *Departure
-	if d := s.agent.desktops[p.Name]; d != nil && rec.HostedBy(s.agent.cfg.Self) {
-		own = d.departure
-	}
 	switch {
-	case !s.agent.Current():
-	case a == nil || a.Inbound() || own != nil && own.source != nil && !own.source.Released():
+	case !s.node.Current():
+	case a == nil || a.Inbound() || s.folders.port.Unreleased(p.Name):
 		s.twins[p.Name] = p.Sighting
-	case s.twins[p.Name] == p.Sighting || !a.Precedes(p.Sighting) || !s.agent.InDoubt(p.Name, handoff.SettleAfter):
-	case rec.Host == s.agent.cfg.Self || !s.agent.ledger.Live(rec.Host) || rec.Revoked: // otherwise it is for the host to say, whose turn will come
-		proposeOnce(s.agent, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
+	case s.twins[p.Name] == p.Sighting || !a.Precedes(p.Sighting) || !s.folders.port.InDoubt(p.Name, handoff.SettleAfter):
+	case rec.Host == s.node.Self || !s.node.State().Live(rec.Host) || rec.Revoked: // otherwise it is for the host to say, whose turn will come
+		port.ProposeOnce(s.node, ledger.Close{Name: p.Name, Epoch: a.Epoch, Moved: true}, nil)
 	}
 }
 
 func (s *reaper) purged(from cluster.Node, p Purged) {
-	if e, _ := s.agent.ledger.Erasure(p.Name, p.ID); slices.Contains(e.Sites, from.Site()) {
-		proposeOnce(s.agent, ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
+	if e, _ := s.node.State().Erasure(p.Name, p.ID); slices.Contains(e.Sites, from.Site()) {
+		port.ProposeOnce(s.node, ledger.Purged{Sighting: p.Sighting, By: from.Site()}, nil)
 	}
 }

@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"cmp"
@@ -8,8 +8,8 @@ import (
 )
 
 // superseded reports whether the checkpoint that is kept may be later than the disk that its desktop went on from, and has yet to be set aside (R7).
-func (d *desktop) superseded() bool {
-	k, rec := &d.checkpoints, d.record
+func (h *Holding) superseded() bool {
+	k, rec := &h.checkpoints, h.record
 	if k.kept == nil || k.kept.Shelved {
 		return false
 	}
@@ -20,21 +20,21 @@ func (d *desktop) superseded() bool {
 
 // restoreMark gives a new checkpoint the mark that is known here, if it is from a later epoch.
 // A desktop loses its mark at a site in protocol version 2, and its every checkpoint would be set aside.
-func (d *desktop) restoreMark(c *ledger.Checkpoint) {
-	if mark := d.record.Rewound; c.Epoch > mark {
+func (h *Holding) restoreMark(c *ledger.Checkpoint) {
+	if mark := h.record.Rewound; c.Epoch > mark {
 		c.Rewound = max(c.Rewound, mark)
 	}
 }
 
 // shelveCheckpoint sets links to the checkpoint's files aside, and then lets it be replaced like any other.
-func (d *desktop) shelveCheckpoint() {
-	k, fs, rec, from := &d.checkpoints, d.agent.cfg.FS, d.record, d.keptDir()
-	own := d.agent.Dir(d.name, d.replicaID)
+func (h *Holding) shelveCheckpoint() {
+	k, fs, rec, from := &h.checkpoints, h.folders.cfg.FS, h.record, h.keptDir()
+	own := h.folders.Dir(h.name, h.replicaID)
 	staged := path.Join(own, "shelving", path.Base(own))
 	m := *k.kept
 	m.Shelved = true
 	var moved *asideCopy
-	d.withCheckpoints(func(string) error {
+	h.withCheckpoints(func(string) error {
 		to := path.Join(staged, "checkpoints", path.Base(from))
 		files, err := fs.List(from)
 		err = cmp.Or(err, fs.RemoveAll(staged), fs.MkdirAll(to))
@@ -46,33 +46,33 @@ func (d *desktop) shelveCheckpoint() {
 		}
 		label := *rec
 		label.Spec.DiskBytes, label.User = max(m.DiskBytes, rec.Spec.DiskBytes), m.Checkpoint.Access.User
-		if moved, err = d.agent.asides.move(staged, ledger.Later, &label); err != nil {
+		if moved, err = h.folders.asides.move(staged, ledger.Later, &label); err != nil {
 			return err
 		}
 		return m.write(fs, from)
 	}, func(err error) {
 		if moved != nil {
-			d.agent.asides.add(*moved)
+			h.folders.asides.add(*moved)
 		}
 		if err == nil {
 			k.kept = &m
 			return
 		}
-		d.log.Error("cannot set aside a checkpoint that may be later than its desktop's disk, and will keep trying", "error", err)
+		h.log.Error("cannot set aside a checkpoint that may be later than its desktop's disk, and will keep trying", "error", err)
 		k.busy = true
-		d.agent.cfg.Loop.After(retryRemoval, func() {
+		h.node.Loop.After(retryRemoval, func() {
 			k.busy = false
-			d.reconcile()
+			h.desktop.Reconcile()
 		})
 	})
 }
 
 // holdsLater is superseded for a folder that is to go, as after an eviction or on a node that was down. It blocks.
-func (a *Agent) holdsLater(rec *ledger.Desktop, dir string) bool {
+func (f *Folders) holdsLater(rec *ledger.Desktop, dir string) bool {
 	if path.Base(dir) != Folder(rec.Name, rec.Spec.ID) || rec.Presence == ledger.Deleted {
 		return false
 	}
-	m, _, _ := latestManifest(a.cfg.FS, path.Join(dir, "checkpoints"))
+	m, _, _ := latestManifest(f.cfg.FS, path.Join(dir, "checkpoints"))
 	if m == nil || m.Shelved {
 		return false
 	}

@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"bytes"
@@ -46,31 +46,31 @@ func (l Label) write(fs vfs.FS, dir string) error {
 }
 
 // syncLabel has the replica's folder labelled, and again when its disk has grown or its user has changed. Nothing waits for that.
-func (d *desktop) syncLabel() {
-	rec := d.record
-	if d.replica == nil || !d.replica.Usable() || d.replica.Err() != nil || !d.replicaFits() {
+func (h *Holding) syncLabel() {
+	rec := h.record
+	if h.replica == nil || !h.replica.Usable() || h.replica.Err() != nil || !h.Fits() {
 		return
 	}
-	if l := d.label; l != nil && l.ID == rec.Spec.ID && l.DiskBytes == rec.Spec.DiskBytes && (rec.User == "" || l.User == rec.User) {
+	if l := h.label; l != nil && l.ID == rec.Spec.ID && l.DiskBytes == rec.Spec.DiskBytes && (rec.User == "" || l.User == rec.User) {
 		return
 	}
-	d.label = &Label{d.name, rec.User, rec.Spec}
-	if d.agent.unlabelled = append(d.agent.unlabelled, *d.label); len(d.agent.unlabelled) == 1 {
-		d.agent.writeLabels()
+	h.label = &Label{h.name, rec.User, rec.Spec}
+	if h.folders.unlabelled = append(h.folders.unlabelled, *h.label); len(h.folders.unlabelled) == 1 {
+		h.folders.writeLabels()
 	}
 }
 
 // writeLabels writes one at a time, so that a node with thousands to write leaves its disk to its desktops.
-func (a *Agent) writeLabels() {
-	l := a.unlabelled[0]
-	dir := a.Dir(l.Name, l.ID)
+func (f *Folders) writeLabels() {
+	l := f.unlabelled[0]
+	dir := f.Dir(l.Name, l.ID)
 	var err error
-	a.cfg.Loop.Go(func() { err = cmp.Or(imprint(a.cfg.FS, dir), l.write(a.cfg.FS, dir)) }, func() {
-		if d := a.desktops[l.Name]; err != nil && d != nil {
-			a.cfg.Loop.After(retryRemoval, func() { d.label = nil; d.reconcile() })
+	f.node.Loop.Go(func() { err = cmp.Or(imprint(f.cfg.FS, dir), l.write(f.cfg.FS, dir)) }, func() {
+		if h := f.holdings[l.Name]; err != nil && h != nil {
+			f.node.Loop.After(retryRemoval, func() { h.label = nil; h.desktop.Reconcile() })
 		}
-		if a.unlabelled = a.unlabelled[1:]; len(a.unlabelled) > 0 {
-			a.writeLabels()
+		if f.unlabelled = f.unlabelled[1:]; len(f.unlabelled) > 0 {
+			f.writeLabels()
 		}
 	})
 }

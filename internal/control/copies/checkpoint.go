@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ type manifest struct {
 	Shelved    bool  `cbor:",omitempty"` // it has been set aside too
 }
 
-// checkpoints is the part of a desktop that keeps its standby's checkpoint.
+// checkpoints is the part of a Holding that keeps its standby's checkpoint.
 type checkpoints struct {
 	loaded  bool
 	busy    bool      // with the folder, off the loop
@@ -65,56 +65,49 @@ type checkpoints struct {
 }
 
 // Moment describes a desktop that this node hosts, and whose overlay has just been read. The caller adds the root.
-func (a *Agent) Moment(name string, at time.Time) ledger.Checkpoint {
-	c := a.ledger.Desktop(name).Checkpoint(page.Hash{}, at)
-	if r := a.Replica(name); r != nil {
-		c.Acknowledged = ledger.Reach{Site: a.site(), Position: r.Acknowledged()}
+func (f *Folders) Moment(name string, at time.Time) ledger.Checkpoint {
+	c := f.node.State().Desktop(name).Checkpoint(page.Hash{}, at)
+	if r := f.Replica(name); r != nil {
+		c.Acknowledged = ledger.Reach{Site: f.node.Site(), Position: r.Acknowledged()}
 	}
 	return c
-}
-
-// KeepCheckpoint has the standby that this node keeps in the term take a checkpoint, if it has that disk now.
-func (a *Agent) KeepCheckpoint(name string, term store.Term, c ledger.Checkpoint) {
-	if a.Standby(name, term) != nil {
-		a.desktops[name].spreadCheckpoint(c)
-		a.desktops[name].reconcile()
-	}
 }
 
 // Checkpoint returns the one that this node has kept of a desktop's standby, if any.
-func (a *Agent) Checkpoint(name, id string) (ledger.Checkpoint, bool) {
-	d := a.desktops[name]
-	if d == nil || d.checkpoints.kept == nil || d.replicaID != id || d.record.Presence != ledger.Away {
+func (f *Folders) Checkpoint(name, id string) (ledger.Checkpoint, bool) {
+	h := f.holdings[name]
+	if h == nil || h.checkpoints.kept == nil || h.replicaID != id || h.record.Presence != ledger.Away {
 		return ledger.Checkpoint{}, false
 	}
-	return d.checkpoints.kept.Checkpoint, true
+	return h.checkpoints.kept.Checkpoint, true
 }
 
 // Adoption returns the command that lets this node put its checkpoint of an orphaned standby back. The sighting is the latest of the desktop.
-func (a *Agent) Adoption(latest ledger.Sighting) ledger.Adopt {
+func (f *Folders) Adoption(latest ledger.Sighting) ledger.Adopt {
 	c := ledger.Adopt{Sighting: latest}
-	if _, ok := a.Checkpoint(latest.Name, latest.ID); ok {
-		c.DiskBytes = a.desktops[latest.Name].checkpoints.kept.DiskBytes
+	if _, ok := f.Checkpoint(latest.Name, latest.ID); ok {
+		c.DiskBytes = f.holdings[latest.Name].checkpoints.kept.DiskBytes
 	}
 	return c
 }
 
-func (d *desktop) spreadCheckpoint(c ledger.Checkpoint) {
-	if d.agent.ledger.Version < ledger.CheckpointsSince {
+// SpreadCheckpoint has each node of the standby keep its disk, once that has the checkpoint's root.
+func (h *Holding) SpreadCheckpoint(c ledger.Checkpoint) {
+	if h.node.State().Version < ledger.CheckpointsSince {
 		return
 	}
-	d.checkpoints.want(c)
-	for _, node := range d.record.Copies() {
-		if node != d.agent.cfg.Self.Node {
-			d.agent.Send(node, Checkpoint{d.name, d.replicaID, c})
+	h.checkpoints.want(c)
+	for _, node := range h.record.Copies() {
+		if node != h.node.Self.Node {
+			h.node.Send(node, Checkpoint{h.name, h.replicaID, c})
 		}
 	}
 }
 
-func (a *Agent) checkpointCame(msg Checkpoint) {
-	if d := a.desktops[msg.Desktop]; d != nil && d.replicaID == msg.ID && !a.ledger.Orphaned(d.record) {
-		d.checkpoints.want(msg.Checkpoint)
-		d.reconcile()
+func (f *Folders) checkpointCame(msg Checkpoint) {
+	if h := f.holdings[msg.Desktop]; h != nil && h.replicaID == msg.ID && !f.node.State().Orphaned(h.record) {
+		h.checkpoints.want(msg.Checkpoint)
+		h.desktop.Reconcile()
 	}
 }
 
@@ -126,75 +119,76 @@ func (k *checkpoints) want(c ledger.Checkpoint) {
 }
 
 // noteDeparture makes a checkpoint of the disk that a desktop leaves behind, unless it has been unlisted since the pause. The record has just replaced was.
-func (d *desktop) noteDeparture(was *ledger.Desktop) {
-	k, rec := &d.checkpoints, d.record
+func (h *Holding) noteDeparture(was *ledger.Desktop) {
+	k, rec := &h.checkpoints, h.record
 	switch a := rec.Attempt; {
 	case a == nil && !k.leaving.IsZero():
-		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && d.replica != nil && d.replica.Usable() && slices.Contains(was.Replicas, d.agent.cfg.Self) {
-			d.spreadCheckpoint(was.Checkpoint(d.replica.Tree().Root(), k.leaving))
+		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && h.replica != nil && h.replica.Usable() && slices.Contains(was.Replicas, h.node.Self) {
+			h.SpreadCheckpoint(was.Checkpoint(h.replica.Tree().Root(), k.leaving))
 		}
 		k.leaving = time.Time{}
-	case a == nil || a.Inbound() || a.From != d.agent.cfg.Self || !k.leaving.IsZero():
-	case a.Index > d.agent.joined:
-		k.leaving = d.agent.cfg.Loop.Wall()
+	case a == nil || a.Inbound() || a.From != h.node.Self || !k.leaving.IsZero():
+	case a.Index > h.node.Joined():
+		k.leaving = h.node.Loop.Wall()
 	case rec.Pending() != nil: // an earlier daemon opened it
 		k.leaving = rec.Pending().Requested
 	}
 }
 
-func (d *desktop) syncCheckpoint() {
-	k, rec := &d.checkpoints, d.record
-	if d.replica == nil || d.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), d.agent.cfg.Self.Node) {
+// SyncCheckpoint loads, saves, sets aside or removes the checkpoint, as is due.
+func (h *Holding) SyncCheckpoint() {
+	k, rec := &h.checkpoints, h.record
+	if h.replica == nil || h.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), h.node.Self.Node) {
 		return
 	}
-	if k.wanted != nil && k.mark == nil && !d.agent.ledger.Orphaned(rec) && d.replica.Holds(k.wanted.Root) {
-		k.mark = new(d.replica.Store().Mark())
+	if k.wanted != nil && k.mark == nil && !h.node.State().Orphaned(rec) && h.replica.Holds(k.wanted.Root) {
+		k.mark = new(h.replica.Store().Mark())
 	}
 	switch {
 	case k.busy:
 	case !k.loaded:
-		d.loadCheckpoint()
-	case d.superseded():
-		d.shelveCheckpoint()
+		h.loadCheckpoint()
+	case h.superseded():
+		h.shelveCheckpoint()
 	case rec.Presence == ledger.Resident && k.kept != nil:
 		k.kept = nil
-		d.withCheckpoints(d.agent.removeDurably, func(error) {})
+		h.withCheckpoints(h.folders.removeDurably, func(error) {})
 	case rec.Presence == ledger.Resident && k.wanted != nil && k.wanted.Epoch < rec.Epoch:
 		k.wanted, k.mark = nil, nil
 	case rec.Presence == ledger.Away && k.mark != nil:
-		d.saveCheckpoint()
+		h.saveCheckpoint()
 	}
 }
 
 // withCheckpoints works on the folder off the loop. The replica stays open meanwhile.
-func (d *desktop) withCheckpoints(work func(dir string) error, done func(error)) {
+func (h *Holding) withCheckpoints(work func(dir string) error, done func(error)) {
 	var err error
-	dir := d.checkpointsDir()
-	d.checkpoints.busy = true
-	d.agent.cfg.Loop.Go(func() { err = work(dir) }, func() {
-		d.checkpoints.busy = false
+	dir := h.checkpointsDir()
+	h.checkpoints.busy = true
+	h.node.Loop.Go(func() { err = work(dir) }, func() {
+		h.checkpoints.busy = false
 		done(err)
-		d.reconcile()
+		h.desktop.Reconcile()
 	})
 }
 
-func (d *desktop) checkpointsDir() string {
-	return path.Join(d.agent.Dir(d.name, d.replicaID), "checkpoints")
+func (h *Holding) checkpointsDir() string {
+	return path.Join(h.folders.Dir(h.name, h.replicaID), "checkpoints")
 }
 
-func (d *desktop) keptDir() string {
-	return path.Join(d.checkpointsDir(), strconv.Itoa(d.checkpoints.serial))
+func (h *Holding) keptDir() string {
+	return path.Join(h.checkpointsDir(), strconv.Itoa(h.checkpoints.serial))
 }
 
 // pagesFor returns a capacity that holds a checkpoint, and is the disk's own unless that has shrunk since.
-func (d *desktop) pagesFor(m *manifest) int {
-	return page.Count(max(m.DiskBytes, d.record.Spec.DiskBytes))
+func (h *Holding) pagesFor(m *manifest) int {
+	return page.Count(max(m.DiskBytes, h.record.Spec.DiskBytes))
 }
 
 // snapshotOpener returns a function, which blocks, that opens the checkpoint that is kept now and checks its root.
-func (d *desktop) snapshotOpener() func() (*store.Store, error) {
-	fs, dir, m := d.agent.cfg.FS, d.keptDir(), *d.checkpoints.kept
-	pages := d.pagesFor(&m)
+func (h *Holding) snapshotOpener() func() (*store.Store, error) {
+	fs, dir, m := h.folders.cfg.FS, h.keptDir(), *h.checkpoints.kept
+	pages := h.pagesFor(&m)
 	return func() (*store.Store, error) {
 		snapshot, err := store.OpenSnapshot(fs, dir, pages, m.End)
 		if err == nil && !snapshot.Tree().Extends(m.Checkpoint.Root) {
@@ -205,18 +199,18 @@ func (d *desktop) snapshotOpener() func() (*store.Store, error) {
 }
 
 // loadCheckpoint finds the latest whose manifest is whole.
-func (d *desktop) loadCheckpoint() {
-	k, fs := &d.checkpoints, d.agent.cfg.FS
+func (h *Holding) loadCheckpoint() {
+	k, fs := &h.checkpoints, h.folders.cfg.FS
 	var kept *manifest
 	var serial int
-	d.withCheckpoints(func(dir string) (err error) {
+	h.withCheckpoints(func(dir string) (err error) {
 		kept, serial, err = latestManifest(fs, dir)
 		return err
 	}, func(err error) {
 		if k.loaded, k.kept, k.serial = true, kept, serial; kept != nil {
 			k.written = kept.Checkpoint.At
 		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-			d.log.Error("cannot read the standby's checkpoint", "error", err)
+			h.log.Error("cannot read the standby's checkpoint", "error", err)
 		}
 	})
 }
@@ -252,10 +246,10 @@ func (m *manifest) write(fs vfs.FS, dir string) error {
 }
 
 // saveCheckpoint replaces the one that is kept, which stays until the new one is durable.
-func (d *desktop) saveCheckpoint() {
-	k, fs := &d.checkpoints, d.agent.cfg.FS
+func (h *Holding) saveCheckpoint() {
+	k, fs := &h.checkpoints, h.folders.cfg.FS
 	wanted, mark, serial := k.wanted, *k.mark, k.serial+1
-	d.restoreMark(wanted)
+	h.restoreMark(wanted)
 	if k.wanted, k.mark = nil, nil; k.kept != nil {
 		if old := k.kept.Checkpoint; wanted.Epoch < old.Epoch {
 			return
@@ -264,13 +258,13 @@ func (d *desktop) saveCheckpoint() {
 			return
 		}
 	}
-	m := &manifest{Checkpoint: *wanted, End: mark.End, DiskBytes: d.diskBytes}
-	d.withCheckpoints(func(dir string) error { return writeCheckpoint(fs, path.Join(dir, strconv.Itoa(serial)), mark, m) }, func(err error) {
+	m := &manifest{Checkpoint: *wanted, End: mark.End, DiskBytes: h.diskBytes}
+	h.withCheckpoints(func(dir string) error { return writeCheckpoint(fs, path.Join(dir, strconv.Itoa(serial)), mark, m) }, func(err error) {
 		switch {
 		case err == nil:
 			k.kept, k.serial, k.written = m, serial, wanted.At
 		case !errors.Is(err, store.ErrTidied):
-			d.log.Warn("cannot keep a checkpoint of the standby's disk", "error", err)
+			h.log.Warn("cannot keep a checkpoint of the standby's disk", "error", err)
 		case k.wanted == nil:
 			k.wanted = wanted
 		}
@@ -314,39 +308,39 @@ func (m *manifest) commit(fs vfs.FS, own string) error {
 
 // spoiltStandby reports whether the replica is damaged and unlisted, and holds only what was copied ahead.
 // It is so on every node at once when a disk has shrunk under blocks that were sent to it.
-func (d *desktop) spoiltStandby() bool {
-	rec, k := d.record, &d.checkpoints
-	return d.replica.Damaged() && d.unlisted && d.standsBy(d.replicaID) && rec.Attempt == nil && rec.Recovery == nil && d.retiring == nil && k.loaded && !k.busy
+func (h *Holding) spoiltStandby() bool {
+	rec, k := h.record, &h.checkpoints
+	return h.replica.Damaged() && h.unlisted && h.standsBy(h.replicaID) && rec.Attempt == nil && rec.Recovery == nil && !h.desktop.Retiring() && k.loaded && !k.busy
 }
 
 // emptyStandby wipes the replica (D5), and keeps the checkpoint unless that shares the damage.
-func (d *desktop) emptyStandby() {
-	r, id, dir, keptDir := d.replica, d.replicaID, d.agent.Dir(d.name, d.replicaID), d.keptDir()
+func (h *Holding) emptyStandby() {
+	r, id, dir, keptDir := h.replica, h.replicaID, h.folders.Dir(h.name, h.replicaID), h.keptDir()
 	var open func() (*store.Store, error)
-	if d.checkpoints.kept != nil {
-		open = d.snapshotOpener()
+	if h.checkpoints.kept != nil {
+		open = h.snapshotOpener()
 	}
-	d.replica, d.unlisted, d.checkpoints, d.agent.removing[dir] = nil, false, checkpoints{}, true
+	h.replica, h.unlisted, h.checkpoints, h.folders.removing[dir] = nil, false, checkpoints{}, true
 	wipe := func() error {
 		if open != nil {
 			if snapshot, err := open(); err == nil {
 				_ = snapshot.Close() // it was only read
 			} else if errors.Is(err, store.ErrDamaged) || errors.Is(err, errHashes) {
-				_ = d.agent.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
+				_ = h.folders.cfg.FS.Remove(path.Join(keptDir, "manifest")) // so that a neighbour's is copied
 			}
 		}
-		return cmp.Or(d.agent.forget(dir), store.Remove(d.agent.cfg.FS, path.Join(dir, "disk")))
+		return cmp.Or(h.folders.forget(dir), store.Remove(h.folders.cfg.FS, diskDir(dir)))
 	}
 	var try func()
 	try = func() {
 		var err error
-		d.agent.cfg.Loop.Go(func() { err = wipe() }, func() {
+		h.node.Loop.Go(func() { err = wipe() }, func() {
 			if err != nil {
-				d.log.Error("cannot empty a damaged standby", "error", err)
-				d.agent.cfg.Loop.After(retryRemoval, try)
+				h.log.Error("cannot empty a damaged standby", "error", err)
+				h.node.Loop.After(retryRemoval, try)
 				return
 			}
-			d.agent.reopen(d.name, id)
+			h.folders.reopen(h.name, id)
 		})
 	}
 	r.Close(try)

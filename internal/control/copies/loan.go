@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"errors"
@@ -42,7 +42,7 @@ type (
 	}
 )
 
-// loans is the part of an agent that lends and borrows checkpoints.
+// loans is the part of Folders that lends and borrows checkpoints.
 type loans struct {
 	lent      map[string]*loan // by the snapshot's folder
 	borrowing int
@@ -55,27 +55,27 @@ type loan struct {
 	asked    clock.Time
 }
 
-func (a *Agent) lend(to cluster.Node, q AskPart) {
+func (f *Folders) lend(to cluster.Node, q AskPart) {
 	part := Part{AskPart: q}
-	if c, ok := a.Checkpoint(q.Desktop, q.ID); !ok || c.Root != q.Root {
-		a.Send(to, part)
+	if c, ok := f.Checkpoint(q.Desktop, q.ID); !ok || c.Root != q.Root {
+		f.node.Send(to, part)
 		return
 	}
-	d := a.desktops[q.Desktop]
-	dir, open := d.keptDir(), d.snapshotOpener()
-	l := a.loans.lent[dir]
+	h := f.holdings[q.Desktop]
+	dir, open := h.keptDir(), h.snapshotOpener()
+	l := f.loans.lent[dir]
 	if l == nil {
 		l = new(loan)
-		a.loans.lent[dir] = l
-		a.cfg.Loop.After(partPatience, func() { a.endLoan(dir) })
+		f.loans.lent[dir] = l
+		f.node.Loop.After(partPatience, func() { f.endLoan(dir) })
 	}
 	if l.busy {
-		a.cfg.Loop.After(rollbackPoll, func() { a.lend(to, q) })
+		f.node.Loop.After(rollbackPoll, func() { f.lend(to, q) })
 		return
 	}
 	var err error
 	l.busy = true
-	a.cfg.Loop.Go(func() {
+	f.node.Loop.Go(func() {
 		if l.snapshot == nil {
 			l.snapshot, err = open()
 		}
@@ -83,19 +83,19 @@ func (a *Agent) lend(to cluster.Node, q AskPart) {
 			part.Blocks, part.Last, err = readPart(l.snapshot, q.From)
 		}
 	}, func() {
-		if l.busy, l.asked = false, a.now(); err != nil {
-			d.log.Error("a part of the standby's checkpoint cannot be read", "error", err)
+		if l.busy, l.asked = false, f.node.Now(); err != nil {
+			h.log.Error("a part of the standby's checkpoint cannot be read", "error", err)
 		}
-		a.Send(to, part)
+		f.node.Send(to, part)
 	})
 }
 
-func (a *Agent) endLoan(dir string) {
-	l := a.loans.lent[dir]
-	if l.busy || a.now().Sub(l.asked) < partPatience {
-		a.cfg.Loop.After(partPatience, func() { a.endLoan(dir) })
-	} else if delete(a.loans.lent, dir); l.snapshot != nil {
-		a.cfg.Loop.Go(func() { _ = l.snapshot.Close() }, func() {}) // it was only read
+func (f *Folders) endLoan(dir string) {
+	l := f.loans.lent[dir]
+	if l.busy || f.node.Now().Sub(l.asked) < partPatience {
+		f.node.Loop.After(partPatience, func() { f.endLoan(dir) })
+	} else if delete(f.loans.lent, dir); l.snapshot != nil {
+		f.node.Loop.Go(func() { _ = l.snapshot.Close() }, func() {}) // it was only read
 	}
 }
 
@@ -121,7 +121,7 @@ func readPart(snapshot *store.Store, from page.Number) (blocks []store.Block, la
 
 // A borrowing writes a neighbour's checkpoint into the node's next folder. The checkpoints are busy throughout.
 type borrowing struct {
-	*desktop
+	*Holding
 	manifest manifest
 	lenders  []cluster.Node // the first is being asked
 	refusals int            // since the last block came
@@ -133,16 +133,16 @@ type borrowing struct {
 }
 
 // borrow replaces the checkpoint that is kept, if any, with a copy of the lenders'. A block that is unsound at one comes from the next.
-func (d *desktop) borrow(m manifest, lenders []cluster.Node, done func(error)) {
-	k := &d.checkpoints
-	b := &borrowing{desktop: d, manifest: m, lenders: lenders, serial: k.serial + 1, done: done}
-	b.dir = path.Join(d.checkpointsDir(), strconv.Itoa(b.serial))
+func (h *Holding) borrow(m manifest, lenders []cluster.Node, done func(error)) {
+	k := &h.checkpoints
+	b := &borrowing{Holding: h, manifest: m, lenders: lenders, serial: k.serial + 1, done: done}
+	b.dir = path.Join(h.checkpointsDir(), strconv.Itoa(b.serial))
 	k.busy, k.borrowing = true, b
-	d.agent.loans.borrowing++
-	pages := d.pagesFor(&m)
+	h.folders.loans.borrowing++
+	pages := h.pagesFor(&m)
 	b.work(func() (err error) {
-		if err = d.agent.cfg.FS.RemoveAll(b.dir); err == nil { // what a crash has left
-			b.draft, err = store.Open(d.agent.cfg.FS, b.dir, pages)
+		if err = h.folders.cfg.FS.RemoveAll(b.dir); err == nil { // what a crash has left
+			b.draft, err = store.Open(h.folders.cfg.FS, b.dir, pages)
 		}
 		return err
 	}, func() { b.ask(0) })
@@ -151,7 +151,7 @@ func (d *desktop) borrow(m manifest, lenders []cluster.Node, done func(error)) {
 // work works on the draft off the loop, and goes on if it could.
 func (b *borrowing) work(work func() error, then func()) {
 	var err error
-	b.agent.cfg.Loop.Go(func() { err = work() }, func() {
+	b.node.Loop.Go(func() { err = work() }, func() {
 		if err != nil {
 			b.fail(err)
 		} else {
@@ -169,8 +169,8 @@ func (b *borrowing) ask(from page.Number) {
 	default:
 		q := &AskPart{b.name, b.replicaID, b.manifest.Checkpoint.Root, from}
 		b.awaited = q
-		b.agent.Send(b.lenders[0], *q)
-		b.agent.cfg.Loop.After(partPatience, func() {
+		b.node.Send(b.lenders[0], *q)
+		b.node.Loop.After(partPatience, func() {
 			if b.awaited == q {
 				b.came(b.lenders[0], Part{AskPart: *q})
 			}
@@ -218,21 +218,21 @@ func (b *borrowing) store(part Part) error {
 	if err := b.draft.Close(); err != nil {
 		return err
 	}
-	return b.manifest.commit(b.agent.cfg.FS, b.dir)
+	return b.manifest.commit(b.folders.cfg.FS, b.dir)
 }
 
 func (b *borrowing) fail(err error) {
-	b.agent.cfg.Loop.Go(func() {
+	b.node.Loop.Go(func() {
 		if b.draft != nil {
 			_ = b.draft.Close() // it is of no use
 		}
-		err = errors.Join(err, b.agent.cfg.FS.RemoveAll(b.dir))
+		err = errors.Join(err, b.folders.cfg.FS.RemoveAll(b.dir))
 	}, func() { b.end(err) })
 }
 
 func (b *borrowing) end(err error) {
 	b.checkpoints.busy, b.checkpoints.borrowing = false, nil
-	b.agent.loans.borrowing--
+	b.folders.loans.borrowing--
 	b.done(err)
-	b.reconcile()
+	b.desktop.Reconcile()
 }

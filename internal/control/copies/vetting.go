@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"cmp"
@@ -57,53 +57,53 @@ func (k Kept) manifest() *manifest {
 }
 
 // dispatchStandby takes the messages among a standby's nodes.
-func (a *Agent) dispatchStandby(from cluster.Node, msg any) {
+func (f *Folders) dispatchStandby(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case Checkpoint:
-		a.checkpointCame(msg)
+		f.checkpointCame(msg)
 	case AskKept:
-		if d := a.desktops[msg.Desktop]; d != nil && d.standsBy(msg.ID) && d.checkpoints.loaded {
-			kept := Kept{AskKept: msg, Failed: a.now() < d.checkpoints.borrowAgain}
-			if kept.Layers = a.cfg.HasLayers == nil || a.cfg.HasLayers(d.record.Spec.Layers); d.checkpoints.kept != nil {
-				kept.Manifest = *d.checkpoints.kept
+		if h := f.holdings[msg.Desktop]; h != nil && h.standsBy(msg.ID) && h.checkpoints.loaded {
+			kept := Kept{AskKept: msg, Failed: f.node.Now() < h.checkpoints.borrowAgain}
+			if kept.Layers = f.cfg.HasLayers == nil || f.cfg.HasLayers(h.record.Spec.Layers); h.checkpoints.kept != nil {
+				kept.Manifest = *h.checkpoints.kept
 			}
-			a.Send(from, kept)
+			f.node.Send(from, kept)
 		}
 	case Kept:
-		if d := a.desktops[msg.Desktop]; d != nil && d.checkpoints.vetting != nil {
-			d.checkpoints.vetting.heard(from, msg)
+		if h := f.holdings[msg.Desktop]; h != nil && h.checkpoints.vetting != nil {
+			h.checkpoints.vetting.heard(from, msg)
 		}
 	case Borrow:
-		if d := a.desktops[msg.Desktop]; d != nil && d.standsBy(msg.ID) {
-			d.obtain(msg.Manifest, msg.Lenders)
+		if h := f.holdings[msg.Desktop]; h != nil && h.standsBy(msg.ID) {
+			h.obtain(msg.Manifest, msg.Lenders)
 		}
 	case AskPart:
-		a.lend(from, msg)
+		f.lend(from, msg)
 	case Part:
-		if d := a.desktops[msg.Desktop]; d != nil && d.checkpoints.borrowing != nil {
-			d.checkpoints.borrowing.came(from, msg)
+		if h := f.holdings[msg.Desktop]; h != nil && h.checkpoints.borrowing != nil {
+			h.checkpoints.borrowing.came(from, msg)
 		}
 	}
 }
 
 // standsBy reports whether this node has a replica of the standby of the desktop with that ID, and is meant to.
-func (d *desktop) standsBy(id string) bool {
-	rec := d.record
-	return d.replica != nil && d.replicaID == id && rec.Spec.ID == id && rec.Presence == ledger.Away && slices.Contains(rec.Copies(), d.agent.cfg.Self.Node)
+func (h *Holding) standsBy(id string) bool {
+	rec := h.record
+	return h.replica != nil && h.replicaID == id && rec.Spec.ID == id && rec.Presence == ledger.Away && slices.Contains(rec.Copies(), h.node.Self.Node)
 }
 
 // obtain starts to get a checkpoint, unless this is a bad time. The keeper asks again.
-func (d *desktop) obtain(m manifest, lenders []cluster.Node) {
-	switch k := &d.checkpoints; {
+func (h *Holding) obtain(m manifest, lenders []cluster.Node) {
+	switch k := &h.checkpoints; {
 	case k.busy || !k.loaded || k.mark != nil || k.kept.covers(&m):
-	case d.replica.Holds(m.Checkpoint.Root) && m.DiskBytes <= d.diskBytes: // which takes no space
-		k.wanted, k.mark = &m.Checkpoint, new(d.replica.Store().Mark())
-		d.reconcile()
-	case d.agent.now() >= k.borrowAgain && d.agent.loans.borrowing < maxBorrowing:
-		d.borrow(m, lenders, func(err error) {
+	case h.replica.Holds(m.Checkpoint.Root) && m.DiskBytes <= h.diskBytes: // which takes no space
+		k.wanted, k.mark = &m.Checkpoint, new(h.replica.Store().Mark())
+		h.desktop.Reconcile()
+	case h.node.Now() >= k.borrowAgain && h.folders.loans.borrowing < maxBorrowing:
+		h.borrow(m, lenders, func(err error) {
 			if err != nil && !errors.Is(err, ledger.ErrStale) {
-				k.borrowAgain = d.agent.now().Add(retryBorrowing)
-				d.log.Warn("cannot copy the standby's checkpoint from another node yet", "error", err)
+				k.borrowAgain = h.node.Now().Add(retryBorrowing)
+				h.log.Warn("cannot copy the standby's checkpoint from another node yet", "error", err)
 			}
 		})
 	}
@@ -111,7 +111,7 @@ func (d *desktop) obtain(m manifest, lenders []cluster.Node) {
 
 // A vetting is one round of a keeper's questions.
 type vetting struct {
-	*desktop
+	*Holding
 	question AskKept
 	peer     replica.Peer
 	awaited  []cluster.Node
@@ -119,28 +119,28 @@ type vetting struct {
 	done     func(fit bool)
 }
 
-// listWhole is list, but first makes sure that a standby's peer has more than the blocks.
-func (d *desktop) listWhole(p replica.Peer, done func()) {
-	if !d.agent.ledger.KeepsWhole(d.record) {
-		d.list(p, done)
+// List has the ledger list a peer that the writer has brought up to date. It first makes sure that a standby's peer has more than the blocks.
+func (h *Holding) List(p replica.Peer, done func()) {
+	if !h.node.State().KeepsWhole(h.record) {
+		h.list(p, done)
 		return
 	}
-	term := d.record.Term
-	v := &vetting{desktop: d, question: AskKept{d.name, d.replicaID, d.agent.cfg.Rand.Uint64()}, peer: p, answers: map[cluster.Node]Kept{}, done: func(fit bool) {
-		if fit && d.record.Term == term {
-			d.list(p, done)
+	term := h.record.Term
+	v := &vetting{Holding: h, question: AskKept{h.name, h.replicaID, h.node.Rand.Uint64()}, peer: p, answers: map[cluster.Node]Kept{}, done: func(fit bool) {
+		if fit && h.record.Term == term {
+			h.list(p, done)
 		} else {
 			done()
 		}
 	}}
-	d.checkpoints.vetting = v
-	for _, node := range d.record.Copies() {
-		if health := d.agent.ledger.Nodes[node].Health; health == ledger.Up || health == ledger.Sick {
+	h.checkpoints.vetting = v
+	for _, node := range h.record.Copies() {
+		if health := h.node.State().Nodes[node].Health; health == ledger.Up || health == ledger.Sick {
 			v.awaited = append(v.awaited, node)
-			d.agent.Send(node, v.question)
+			h.node.Send(node, v.question)
 		}
 	}
-	d.agent.cfg.Loop.After(vetPatience, v.end)
+	h.node.Loop.After(vetPatience, v.end)
 }
 
 func (v *vetting) heard(from cluster.Node, kept Kept) {
@@ -172,7 +172,7 @@ func (v *vetting) judge() bool {
 	case !replacing && (own.manifest() != nil || own.Failed): // no copy is given up for it
 		return true
 	case !own.manifest().covers(best):
-		v.agent.Send(node, Borrow{v.name, v.question.ID, *best, lenders})
+		v.node.Send(node, Borrow{v.name, v.question.ID, *best, lenders})
 		return false
 	case !replacing:
 		return true
@@ -182,11 +182,12 @@ func (v *vetting) judge() bool {
 	if heard {
 		return own.Layers || !old.Layers
 	}
-	state := v.agent.ledger
+	state := v.node.State()
 	if state.Nodes[leaving].Health == ledger.Up && !state.Failing(leaving) {
 		return false
 	}
-	coming := v.asked.epoch != 0 && v.agent.now().Sub(v.asked.since) < comingFor // so it is not lost, and its move waits for a third replica
+	since, asked := v.desktop.Asked()
+	coming := asked && v.node.Now().Sub(since) < comingFor // so it is not lost, and its move waits for a third replica
 	return best != nil && own.Layers || coming || state.LockedOut(leaving) || state.Removing(leaving)
 }
 
@@ -211,4 +212,13 @@ func (m *manifest) compare(other *manifest) int {
 // covers reports whether a node that has m has no need of the other. Either may be nil.
 func (m *manifest) covers(other *manifest) bool {
 	return other == nil || m != nil && (m.Checkpoint.Root == other.Checkpoint.Root || m.compare(other) >= 0)
+}
+
+func (h *Holding) list(p replica.Peer, done func()) {
+	if h.record.Attempt != nil {
+		h.node.Loop.After(0, done)
+		return
+	}
+	c := ledger.List{Name: h.name, Term: h.record.Term, Unlistings: p.Unlistings, Member: p.Member, Replaces: p.Replaces}
+	h.node.Propose(c, func(error) { done() })
 }

@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"errors"
@@ -26,7 +26,7 @@ var ErrNoCheckpoint = errors.New("has no sound copy of the checkpoint")
 
 // A rollback puts an orphaned standby's disk back to its keeper's checkpoint.
 type rollback struct {
-	*desktop
+	*Holding
 	term     store.Term
 	from     ledger.Checkpoint
 	snapshot *store.Store
@@ -39,31 +39,31 @@ type rollback struct {
 // It calls done with the command that says so (R3). The checkpoint stays, so it can be done again after any failure.
 //
 // With onlySound, it reads every block first, and refuses if one has rotted. Otherwise it tries to piece a sound copy together from its own and its neighbours', and goes on in any case.
-func (a *Agent) RollBack(name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
-	a.rollBackBy(a.now().Add(rollbackPatience), name, id, root, onlySound, done)
+func (f *Folders) RollBack(name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
+	f.rollBackBy(f.node.Now().Add(rollbackPatience), name, id, root, onlySound, done)
 }
 
-func (a *Agent) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
-	d := a.desktops[name]
-	opening := a.ledger.Desktop(name).KeptBy(a.cfg.Self) && (d == nil || !d.checkpoints.loaded || d.replica == nil || !d.replicaFits())
-	if opening && a.now() < giveUp { // as it is for another size
-		a.cfg.Loop.After(rollbackPoll, func() { a.rollBackBy(giveUp, name, id, root, onlySound, done) })
+func (f *Folders) rollBackBy(giveUp clock.Time, name, id string, root page.Hash, onlySound bool, done func(ledger.Recover, error)) {
+	h := f.holdings[name]
+	opening := f.node.State().Desktop(name).KeptBy(f.node.Self) && (h == nil || !h.checkpoints.loaded || h.replica == nil || !h.Fits())
+	if opening && f.node.Now() < giveUp { // as it is for another size
+		f.node.Loop.After(rollbackPoll, func() { f.rollBackBy(giveUp, name, id, root, onlySound, done) })
 		return
 	}
-	if opening || d != nil && (d.checkpoints.busy || !d.checkpoints.loaded) {
+	if opening || h != nil && (h.checkpoints.busy || !h.checkpoints.loaded) {
 		done(ledger.Recover{}, fmt.Errorf("the checkpoint of desktop %s is in use: %w", name, ledger.ErrStale))
 		return
 	}
-	c, ok := a.Checkpoint(name, id)
-	if !ok || c.Root != root || d.checkpoints.kept.DiskBytes > d.diskBytes {
-		done(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s", a.cfg.Self.Node, ErrNoCheckpoint, name))
+	c, ok := f.Checkpoint(name, id)
+	if !ok || c.Root != root || h.checkpoints.kept.DiskBytes > h.diskBytes {
+		done(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s", f.node.Self.Node, ErrNoCheckpoint, name))
 		return
 	}
-	r := &rollback{desktop: d, term: d.record.Term, from: c, done: done}
+	r := &rollback{Holding: h, term: h.record.Term, from: c, done: done}
 	if onlySound {
 		r.open(true)
 	} else {
-		d.borrow(*d.checkpoints.kept, d.record.Copies(), func(error) { r.open(false) })
+		h.borrow(*h.checkpoints.kept, h.record.Copies(), func(error) { r.open(false) })
 	}
 }
 
@@ -88,9 +88,9 @@ func (r *rollback) open(verify bool) {
 // read reads the snapshot off the loop, and goes on if it could.
 func (r *rollback) read(work func() error, then func()) {
 	var err error
-	r.agent.cfg.Loop.Go(func() { err = work() }, func() {
-		if r.giveUp = r.agent.now().Add(rollbackPatience); err != nil {
-			r.end(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s: %w", r.agent.cfg.Self.Node, ErrNoCheckpoint, r.name, err))
+	r.node.Loop.Go(func() { err = work() }, func() {
+		if r.giveUp = r.node.Now().Add(rollbackPatience); err != nil {
+			r.end(ledger.Recover{}, fmt.Errorf("node %s %w of desktop %s: %w", r.node.Self.Node, ErrNoCheckpoint, r.name, err))
 		} else {
 			then()
 		}
@@ -99,28 +99,28 @@ func (r *rollback) read(work func() error, then func()) {
 
 func (r *rollback) current() bool {
 	rec := r.record
-	return r.agent.ledger.Orphaned(rec) && rec.Recovery == nil && rec.KeptBy(r.agent.cfg.Self) && rec.Term == r.term
+	return r.node.State().Orphaned(rec) && rec.Recovery == nil && rec.KeptBy(r.node.Self) && rec.Term == r.term
 }
 
 func (r *rollback) step() {
-	switch ready := r.writer() != nil && r.writer().Drained() && r.replica.Idle(); {
+	switch ready := r.desktop.Writer() != nil && r.desktop.Writer().Drained() && r.replica.Idle(); {
 	case !r.current():
 		r.end(ledger.Recover{}, fmt.Errorf("the recovery of desktop %s was %w", r.name, ledger.ErrStale))
 	case ready && !r.replica.Holds(r.root):
 		r.write()
-	case ready && !r.writer().Copying() && len(r.level()) >= 2:
+	case ready && !r.desktop.Writer().Copying() && len(r.level()) >= 2:
 		recovery := ledger.Recovery{Checkpoint: r.from, Floor: r.replica.Stamp().Position}
 		r.end(ledger.Recover{Sighting: r.record.Sighting(), Recovery: recovery, Term: r.term, Replicas: r.level()}, nil)
-	case r.agent.now() >= r.giveUp:
-		r.end(ledger.Recover{}, fmt.Errorf("site %s %w that hold the disk of desktop %s", r.agent.site(), ledger.ErrDegraded, r.name))
+	case r.node.Now() >= r.giveUp:
+		r.end(ledger.Recover{}, fmt.Errorf("site %s %w that hold the disk of desktop %s", r.node.Site(), ledger.ErrDegraded, r.name))
 	default:
-		r.agent.cfg.Loop.After(rollbackPoll, r.step)
+		r.node.Loop.After(rollbackPoll, r.step)
 	}
 }
 
 // level returns the listed replicas that are in step, this one first.
 func (r *rollback) level() []cluster.Member {
-	return slices.DeleteFunc(r.inStep(), func(m cluster.Member) bool { return !slices.Contains(r.record.Replicas, m) })
+	return slices.DeleteFunc(r.desktop.InStep(), func(m cluster.Member) bool { return !slices.Contains(r.record.Replicas, m) })
 }
 
 func (r *rollback) write() {
@@ -130,8 +130,8 @@ func (r *rollback) write() {
 		blocks, err = r.snapshot.Changes(held, rollbackBlocks)
 		return err
 	}, func() {
-		if w := r.writer(); w != nil && r.current() {
-			w.Write(blocks, false, func(error) { r.agent.cfg.Loop.After(0, r.step) })
+		if w := r.desktop.Writer(); w != nil && r.current() {
+			w.Write(blocks, false, func(error) { r.node.Loop.After(0, r.step) })
 		} else {
 			r.step()
 		}

@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // A node deletes a desktop's folder only if its ledger has a record that it may (D7). Any other that it has no use for becomes
@@ -54,7 +55,8 @@ func readAside(fs vfs.FS, dir, folder string) asideCopy {
 
 // asides is the keeper of what a node has set aside. It tells the ledger, and drops a copy once the doubt about it has ended.
 type asides struct {
-	agent     *Agent
+	node      *port.Node
+	folders   *Folders
 	alarm     *loop.Alarm
 	kept      []asideCopy // by folder; replaced, never changed
 	moves     int         // how many folders have been added to kept
@@ -64,17 +66,17 @@ type asides struct {
 }
 
 // openAsides blocks.
-func openAsides(a *Agent) (s *asides, err error) {
-	s = &asides{agent: a}
-	s.alarm = loop.NewAlarm(a.cfg.Loop, s.work)
-	if err := vfs.EnsureDir(a.cfg.FS, s.dir()); err != nil {
+func openAsides(f *Folders) (s *asides, err error) {
+	s = &asides{node: f.node, folders: f}
+	s.alarm = loop.NewAlarm(f.node.Loop, s.work)
+	if err := vfs.EnsureDir(f.cfg.FS, s.dir()); err != nil {
 		return nil, err
 	}
 	s.kept, err = s.scan(nil)
 	return s, err
 }
 
-func (s *asides) dir() string { return path.Join(s.agent.cfg.Dir, "aside") }
+func (s *asides) dir() string { return path.Join(s.folders.cfg.Dir, "aside") }
 
 func (s *asides) find(in []asideCopy, folder string) (int, bool) {
 	return slices.BinarySearchFunc(in, folder, func(c asideCopy, folder string) int { return cmp.Compare(c.folder, folder) })
@@ -82,7 +84,7 @@ func (s *asides) find(in []asideCopy, folder string) (int, bool) {
 
 // scan blocks.
 func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
-	folders, err := s.agent.cfg.FS.List(s.dir())
+	folders, err := s.folders.cfg.FS.List(s.dir())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return known, err
 	}
@@ -90,7 +92,7 @@ func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
 		if i, ok := s.find(known, folder); ok {
 			found = append(found, known[i])
 		} else {
-			found = append(found, readAside(s.agent.cfg.FS, s.dir(), folder))
+			found = append(found, readAside(s.folders.cfg.FS, s.dir(), folder))
 		}
 	}
 	return found, nil
@@ -99,7 +101,7 @@ func (s *asides) scan(known []asideCopy) (found []asideCopy, _ error) {
 // move sets a folder of desktops aside, durably, and returns nil if there is none. It blocks.
 // The copy is returned once it has moved, even with an error, after which the call must be repeated.
 func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (moved *asideCopy, err error) {
-	fs := s.agent.cfg.FS
+	fs := s.folders.cfg.FS
 	if err := fs.MkdirAll(s.dir()); err != nil {
 		return nil, err
 	}
@@ -120,12 +122,12 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.agent.desktopsDir()), fs.SyncDir(s.agent.desktopsDir()), s.agent.forget(dir))
+	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.folders.desktopsDir()), fs.SyncDir(s.folders.desktopsDir()), s.folders.forget(dir))
 }
 
 // add follows a move.
 func (s *asides) add(c asideCopy) {
-	s.agent.cfg.Log.Warn("a copy of a desktop's disk has been set aside", "folder", path.Join(s.dir(), c.folder))
+	s.node.Log.Warn("a copy of a desktop's disk has been set aside", "folder", path.Join(s.dir(), c.folder))
 	if i, ok := s.find(s.kept, c.folder); !ok {
 		s.kept = slices.Insert(slices.Clone(s.kept), i, c)
 	}
@@ -135,36 +137,36 @@ func (s *asides) add(c asideCopy) {
 
 // follow sets the alarm for as long as there is anything to look after.
 func (s *asides) follow() {
-	if s.agent.joined != 0 && len(s.kept)+len(s.agent.ledger.Asides) > 0 {
+	if s.node.Joined() != 0 && len(s.kept)+len(s.node.State().Asides) > 0 {
 		s.alarm.In(asideEvery)
 	}
 }
 
 func (s *asides) work() {
 	defer s.follow()
-	if !s.agent.Current() {
+	if !s.node.Current() {
 		return
 	}
-	if list := s.agent.Aside(); !s.reporting && s.agent.ledger.Version >= ledger.GuardedSince && !slices.Equal(list, s.agent.ledger.Asides[s.agent.cfg.Self.Node]) {
+	if list := s.folders.Aside(); !s.reporting && s.node.State().Version >= ledger.GuardedSince && !slices.Equal(list, s.node.State().Asides[s.node.Self.Node]) {
 		s.reporting = true
-		s.agent.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
+		s.node.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
 	}
-	for _, c := range s.agent.ledger.Unburied() {
-		proposeOnce(s.agent, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
+	for _, c := range s.node.State().Unburied() {
+		port.ProposeOnce(s.node, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
 	}
 	if s.busy {
 		return
 	}
 	drop := func() error { return nil }
 	if i := slices.IndexFunc(s.kept, s.spent); i >= 0 {
-		c, ended := s.kept[i], s.agent.ledger.Ended(s.kept[i].Name, s.kept[i].ID)
+		c, ended := s.kept[i], s.node.State().Ended(s.kept[i].Name, s.kept[i].ID)
 		s.dropping, drop = c.folder, func() error { return s.drop(c, ended) }
 	}
 	known, moves := s.kept, s.moves
 	var found []asideCopy
 	var err error
 	s.busy = true
-	s.agent.cfg.Loop.Go(func() {
+	s.node.Loop.Go(func() {
 		if err = drop(); err == nil {
 			found, err = s.scan(known)
 		}
@@ -179,29 +181,29 @@ func (s *asides) work() {
 
 // spent reports whether a copy may go: its desktop has ended, or it was damaged and the disk has been made good without it.
 func (s *asides) spent(c asideCopy) bool {
-	rec, self := s.agent.ledger.Desktop(c.Name), s.agent.cfg.Self.Node
+	rec, self := s.node.State().Desktop(c.Name), s.node.Self.Node
 	switch {
-	case s.agent.ledger.Ended(c.Name, c.ID):
+	case s.node.State().Ended(c.Name, c.ID):
 		return true
-	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.agent.ledger.Orphaned(rec):
+	case c.Doubt != ledger.Damaged || rec.Spec.ID != c.ID || rec.Salvaged != 0 && rec.Salvaged >= c.epoch || s.node.State().Orphaned(rec):
 		return false
 	case rec.Presence == ledger.Away: // so it has moved with a whole disk, or this was no more than a standby
-		_, whole := s.agent.Checkpoint(c.Name, c.ID)
+		_, whole := s.folders.Checkpoint(c.Name, c.ID)
 		return !c.standby || whole || !slices.Contains(rec.Copies(), self)
 	}
 	// A node that has no room for both copies cannot wait for a third replica.
-	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.agent.ledger.Live(m) }))
-	return rec.Started && !rec.Rotten() && (live == ledger.Replication || live == ledger.Replication-1 && s.agent.space.Short())
+	live := len(slices.DeleteFunc(slices.Clone(rec.Replicas), func(m cluster.Member) bool { return !s.node.State().Live(m) }))
+	return rec.Started && !rec.Rotten() && (live == ledger.Replication || live == ledger.Replication-1 && s.folders.port.Space().Short())
 }
 
 // drop blocks. The private layer goes first, since only the label names it.
 func (s *asides) drop(c asideCopy, ended bool) error {
 	if l := c.label; ended && l != nil && l.Private && len(l.Layers) > 0 {
-		if err := s.agent.cfg.Erase(ledger.Erasure{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID}, Layer: l.Layers[len(l.Layers)-1]}); err != nil {
+		if err := s.folders.cfg.Erase(ledger.Erasure{Sighting: ledger.Sighting{Name: c.Name, ID: c.ID}, Layer: l.Layers[len(l.Layers)-1]}); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.agent.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.agent.cfg.FS.SyncDir(s.dir()))
+	return cmp.Or(s.folders.cfg.FS.RemoveAll(path.Join(s.dir(), c.folder)), s.folders.cfg.FS.SyncDir(s.dir()))
 }
 
 func (s *asides) holds(e ledger.Erasure) bool {
@@ -211,8 +213,8 @@ func (s *asides) holds(e ledger.Erasure) bool {
 // holdsUp reports whether this node must yet drop a copy of a desktop, or tell the ledger of it, before it may answer for an erasure.
 func (s *asides) holdsUp(e ledger.Erasure) bool {
 	held := s.holds(e)
-	listed := slices.Contains(s.agent.ledger.KeepingAside(e.Name, e.ID), s.agent.cfg.Self.Node)
-	if held && s.agent.ledger.Ended(e.Name, e.ID) || held != listed && s.agent.ledger.Version >= ledger.GuardedSince {
+	listed := slices.Contains(s.node.State().KeepingAside(e.Name, e.ID), s.node.Self.Node)
+	if held && s.node.State().Ended(e.Name, e.ID) || held != listed && s.node.State().Version >= ledger.GuardedSince {
 		s.alarm.In(0)
 		return true
 	}
@@ -220,19 +222,19 @@ func (s *asides) holdsUp(e ledger.Erasure) bool {
 }
 
 // Aside returns what this node has set aside, which its ledger may not know of yet.
-func (a *Agent) Aside() (list []ledger.Aside) {
-	for _, c := range a.asides.kept {
+func (f *Folders) Aside() (list []ledger.Aside) {
+	for _, c := range f.asides.kept {
 		list = append(list, c.Aside)
 	}
 	return slices.Compact(list)
 }
 
 // AsideLayers returns the layers that the copies which this node has set aside need, and whether some copy does not say.
-func (a *Agent) AsideLayers() (layers []page.Hash, unknown bool) {
-	for _, c := range a.asides.kept {
+func (f *Folders) AsideLayers() (layers []page.Hash, unknown bool) {
+	for _, c := range f.asides.kept {
 		if c.label == nil {
 			unknown = true
-		} else if c.folder != a.asides.dropping {
+		} else if c.folder != f.asides.dropping {
 			layers = append(layers, c.label.Layers...)
 		}
 	}

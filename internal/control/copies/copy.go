@@ -1,4 +1,4 @@
-package site
+package copies
 
 import (
 	"cmp"
@@ -40,11 +40,11 @@ func OpenCopy(fs vfs.FS, dir string, diskBytes int64) (best Copy, err error) {
 	if best.Store != nil {
 		return best, nil
 	}
-	s, whole, err := store.Salvage(fs, path.Join(dir, "disk"), page.Count(diskBytes))
+	s, whole, err := store.Salvage(fs, diskDir(dir), page.Count(diskBytes))
 	return Copy{s, whole && len(folders) == 0, nil}, err
 }
 
 // removeDurably removes the checkpoints of a desktop that has arrived. One that a power cut brought back would be taken for the better copy.
-func (a *Agent) removeDurably(dir string) error {
-	return cmp.Or(a.cfg.FS.RemoveAll(dir), a.cfg.FS.SyncDir(path.Dir(dir)))
+func (f *Folders) removeDurably(dir string) error {
+	return cmp.Or(f.cfg.FS.RemoveAll(dir), f.cfg.FS.SyncDir(path.Dir(dir)))
 }
