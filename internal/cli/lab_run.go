@@ -53,6 +53,9 @@ its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/scenario
 func playing(cmd *cobra.Command, options *lab.Options) *cobra.Command {
 	cmd.Flags().BoolVar(&options.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
 	play := reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
+		if s.Calendar != nil {
+			return nil, exitf(exitUsage, "%s has a calendar, which only lab simulate plays", s.Name)
+		}
 		return lab.Run(cmd.Context(), s, *options)
 	}).RunE
 	return inLab(cmd, func(cmd *cobra.Command, dir string, args []string) error {

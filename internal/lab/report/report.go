@@ -38,6 +38,10 @@ type Report struct {
 	Waiting    *Service    `json:"while_waiting,omitempty"` // over all measured moves
 	Checked    Checked     `json:"checked"`
 	Violations []Violation `json:"violations"`
+
+	// Only a calendar's report has these.
+	Trips               []Trip `json:"trips,omitzero"`
+	MovedWhileConnected *int   `json:"moved_while_connected,omitempty"` // moves away from a connected user that nobody asked for
 }
 
 // Millis is a duration that JSON shows in milliseconds.

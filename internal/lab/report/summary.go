@@ -28,7 +28,9 @@ func (r *Report) Summary() string {
 	if r.TimeScale != 1 {
 		fmt.Fprintf(&out, "\nIn true time (x%g), arrival p50 / p99 / max: %s", r.TimeScale, spread(r.trueWaits()))
 	}
-	if onTime, measured := r.OnTime(); measured > 0 {
+	if r.Trips != nil {
+		out.WriteString(r.tripSummary())
+	} else if onTime, measured := r.OnTime(); measured > 0 {
 		fmt.Fprintf(&out, "\nOn time: %d of %d, %.1f%%", onTime, measured, 100*float64(onTime)/float64(measured))
 	}
 	if r.Simulated {

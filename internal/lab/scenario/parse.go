@@ -42,6 +42,7 @@ type parser struct {
 	Scenario
 	sites    map[string][]cluster.Site
 	profiles map[string]*profile
+	habits   map[string]*Habit
 	groups   map[string]*Group
 }
 
@@ -52,7 +53,7 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	doc := &document{lines: indexLines(data)}
-	p := parser{sites: map[string][]cluster.Site{}, profiles: map[string]*profile{}, groups: map[string]*Group{}}
+	p := parser{sites: map[string][]cluster.Site{}, profiles: map[string]*profile{}, habits: map[string]*Habit{}, groups: map[string]*Group{}}
 	p.read(doc.table("", "", values))
 	if err := doc.err(); err != nil {
 		return nil, err
@@ -72,15 +73,31 @@ func (p *parser) read(t *table) {
 	if len(p.Sites) == 0 {
 		t.fail("site", "a scenario needs at least one [[site]]")
 	}
-	profiles := t.sub("profile")
+	if calendar := t.sub("calendar"); t.has("calendar") {
+		p.Calendar = readCalendar(calendar)
+	}
+	profiles, habits := t.sub("profile"), t.sub("habit")
 	for _, name := range profiles.keys() {
-		p.profiles[name] = readProfile(profiles.sub(name))
+		profile := profiles.sub(name)
+		p.profiles[name] = readProfile(profile)
+		p.needCalendar(profile, "churn_in_use", "churn_idle")
+	}
+	p.needCalendar(t, "habit", "event")
+	for _, name := range habits.keys() {
+		p.habits[name] = p.readHabit(habits.sub(name))
 	}
 	for _, group := range t.subs("group") {
 		p.readGroup(group)
 	}
 	for _, phase := range t.subs("phase") {
 		p.readPhase(phase)
+	}
+	if events := t.subs("event"); p.Calendar != nil {
+		p.completeCalendar(t, events)
+	} else {
+		for _, event := range events {
+			event.known = event.keys()
+		}
 	}
 }
 
@@ -97,8 +114,9 @@ func (p *parser) readSite(t *table) {
 		OtherMbit:   t.number("other_mbit", 0, 0, maxMbit),
 		Images:      oneOf(t, "images", AllImages, StaleImages, CorruptImages, NoImages),
 	}
-	if site.OtherMbit >= site.UplinkMbit {
-		t.fail("other_mbit", "must be less than uplink_mbit")
+	site.DownlinkMbit = t.number("downlink_mbit", site.UplinkMbit, 0.01, maxMbit)
+	if site.OtherMbit >= min(site.UplinkMbit, site.DownlinkMbit) {
+		t.fail("other_mbit", "must be less than uplink_mbit and downlink_mbit")
 	}
 	if len(p.Sites)+count > maxSites {
 		t.fail("count", "the lab holds at most %d sites", maxSites)
@@ -160,6 +178,9 @@ func (p *parser) readGroup(t *table) {
 		g.profile = readProfile(t.sub("profile"))
 	} else {
 		g.profile = lookUp(t, "profile", "profile", p.profiles)
+	}
+	if t.get("habit") != nil {
+		g.Habit = lookUp(t, "habit", "habit", p.habits)
 	}
 	if p.groups[g.Name] != nil {
 		t.fail("name", "there is already a group named %q", g.Name)
@@ -251,25 +272,31 @@ func (p *parser) readFault(t *table) *Fault {
 	}
 
 	target := t.text("target", string(Source))
-	switch everywhere := p.nodes(nil); {
-	case slices.Contains([]Role{Source, Destination, SourcePeer, DestinationPeer}, Role(target)):
+	if slices.Contains([]Role{Source, Destination, SourcePeer, DestinationPeer}, Role(target)) {
 		f.Role = Role(target)
-	case target == "any":
-		f.Nodes = everywhere
-	case p.sites[target] != nil:
-		f.Sites, f.Nodes = p.sites[target], p.nodes(p.sites[target])
-	case slices.Contains(everywhere, cluster.Node(target)):
-		f.Sites, f.Nodes = []cluster.Site{cluster.Node(target).Site()}, []cluster.Node{cluster.Node(target)}
-	default:
+	} else if f.Sites, f.Nodes = p.target(target); f.Nodes == nil {
 		t.fail("target", "%q is not source, destination, source-peer, destination-peer, any, or a site or a node (SITE/1) of this scenario", target)
 	}
 	return f
 }
 
-// nodes lists the nodes of some sites, or of all if none is given.
-func (p *parser) nodes(among []cluster.Site) []cluster.Node {
+// target returns the sites that a fault's target names, and the nodes among which it chooses. There are no nodes if the name is unknown.
+func (p *parser) target(name string) ([]cluster.Site, []cluster.Node) {
+	switch everywhere := p.Nodes(nil); {
+	case name == "any":
+		return nil, everywhere
+	case p.sites[name] != nil:
+		return p.sites[name], p.Nodes(p.sites[name])
+	case slices.Contains(everywhere, cluster.Node(name)):
+		return []cluster.Site{cluster.Node(name).Site()}, []cluster.Node{cluster.Node(name)}
+	}
+	return nil, nil
+}
+
+// Nodes lists the nodes of some sites, or of all if none is given.
+func (s *Scenario) Nodes(among []cluster.Site) []cluster.Node {
 	var nodes []cluster.Node
-	for _, site := range p.Sites {
+	for _, site := range s.Sites {
 		if among == nil || slices.Contains(among, site.Name) {
 			for i := range site.Nodes {
 				nodes = append(nodes, cluster.Node(fmt.Sprintf("%s/%d", site.Name, i+1)))

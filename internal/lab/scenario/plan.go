@@ -27,8 +27,9 @@ type Desktop struct {
 	Group   *Group
 	Home    cluster.Site
 	Profile workload.Profile
-	User    bool // someone is connected to it
-	Screen  bool // in some phase, it sends its user one
+	Churn   UseChurn // in a calendar
+	User    bool     // someone is connected to it
+	Screen  bool     // in some phase, it sends its user one
 }
 
 // A Request asks for one desktop to move.
@@ -57,17 +58,24 @@ func (s *Scenario) Plan() *Plan {
 	p := &Plan{Scenario: s, members: map[*Group][]*Desktop{}}
 	for _, g := range s.Groups {
 		for i := range g.Count {
-			name := fmt.Sprintf("%s-%d", g.Name, i+1)
-			key := s.Key("id", name)
-			p.members[g] = append(p.members[g], &Desktop{
-				Name: name, ID: fmt.Sprintf("d%x", key[:8]), Group: g, Home: g.Sites[i%len(g.Sites)],
-				Profile: g.profile.draw(s.Rand("profile", name)),
-			})
+			p.members[g] = append(p.members[g], s.NewDesktop(g, fmt.Sprintf("%s-%d", g.Name, i+1), g.Sites[i%len(g.Sites)]))
 		}
 		p.Desktops = append(p.Desktops, p.members[g]...)
 	}
 	p.seatUsers()
 	return p
+}
+
+// NewDesktop draws a desktop with a group's profile. Its name decides the draws.
+func (s *Scenario) NewDesktop(g *Group, name string, home cluster.Site) *Desktop {
+	key := s.Key("id", name)
+	d := &Desktop{
+		Name: name, ID: fmt.Sprintf("d%x", key[:8]), Group: g, Home: home,
+		Profile: g.profile.draw(s.Rand("profile", name)), Churn: g.profile.drawChurn(s.Rand("churn", name)),
+	}
+	d.Screen = d.Profile.ScreenKbitS > 0
+	d.User = d.Screen
+	return d
 }
 
 // Members returns a group's desktops.
@@ -98,18 +106,22 @@ func (p *Plan) Requests(phase *Phase, repeat int) []Request {
 			if move.Sticky {
 				u = p.Rand("destination", d.Name).Float64()
 			}
-			to := move.To[zipfRank(len(move.To), move.SiteZipf, u)]
-			if to == Home {
-				to = d.Home
-			}
 			requests = append(requests, Request{
-				Desktop: d, At: at, To: to, Notice: move.Notice, Expect: move.Expect,
+				Desktop: d, At: at, To: d.Destination(move.To, move.SiteZipf, u), Notice: move.Notice, Expect: move.Expect,
 				wrongHints: int(move.WrongHints + hints.Float64()), hintSeed: hints.Uint64(),
 			})
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b Request) int { return cmp.Compare(a.At, b.At) })
 	return requests
+}
+
+// Destination maps u in [0, 1) to one of some sites, of which a skew favours the first.
+func (d *Desktop) Destination(among []cluster.Site, skew, u float64) cluster.Site {
+	if to := among[zipfRank(len(among), skew, u)]; to != Home {
+		return to
+	}
+	return d.Home
 }
 
 // zipfRank maps u in [0, 1) to one of n ranks, where rank k has weight 1/(k+1)^skew.

@@ -19,6 +19,7 @@ const (
 // A profile holds the two ends of every draw. Settings that are not drawn are in least.
 type profile struct {
 	least, most workload.Profile
+	use         [2]UseChurn // likewise
 }
 
 // A setting is a number in a profile, under its key.
@@ -102,6 +103,10 @@ func readProfile(t *table) *profile {
 	for i, low := range mixesOf(least) {
 		readMix(t, low.key, low.mix, mixesOf(most)[i].mix)
 	}
+
+	inUse, idle := t.sub("churn_in_use"), t.sub("churn_idle")
+	inUse.churn(&p.use[0].InUse, &p.use[1].InUse)
+	idle.churn(&p.use[0].Idle, &p.use[1].Idle)
 
 	burst := t.sub("burst")
 	burst.span("factor", &least.Burst.Factor, &most.Burst.Factor)

@@ -17,7 +17,10 @@ type Scenario struct {
 	TimeScale     float64
 	Sites         []Site // a counted site appears once for each
 	Groups        []*Group
-	Phases        []*Phase
+
+	// A scenario has phases or a calendar.
+	Phases   []*Phase
+	Calendar *Calendar
 }
 
 // Images says what a site holds of the base images when a run starts.
@@ -33,16 +36,17 @@ const (
 
 // A Site is a group of nodes behind one uplink.
 type Site struct {
-	Name        cluster.Site
-	Nodes       int
-	UplinkMbit  float64
-	Queue       time.Duration
-	Delay       time.Duration
-	Jitter      time.Duration
-	LossPercent float64
-	LossBurst   float64
-	OtherMbit   float64
-	Images      Images
+	Name         cluster.Site
+	Nodes        int
+	UplinkMbit   float64 // outwards
+	DownlinkMbit float64 // inwards
+	Queue        time.Duration
+	Delay        time.Duration
+	Jitter       time.Duration
+	LossPercent  float64
+	LossBurst    float64
+	OtherMbit    float64
+	Images       Images
 }
 
 // A Group is a number of desktops with one profile.
@@ -50,6 +54,7 @@ type Group struct {
 	Name    string
 	Count   int
 	Sites   []cluster.Site // dealt in turn
+	Habit   *Habit         // nil if its desktops never move, or if there is no calendar
 	profile *profile
 }
 
@@ -128,6 +133,10 @@ const (
 	Cut         Kind = "cut"
 	CutOneWay   Kind = "cut-one-way"
 	SlowLink    Kind = "slow-link"
+
+	// Only a calendar's events have these.
+	PowerCut Kind = "power-cut" // every node of a site at once
+	Patch    Kind = "patch"
 )
 
 var (

@@ -58,7 +58,7 @@ func TestDefaults(t *testing.T) {
 	p := plan(t, world+"[profile.p]\n[[phase]]\nmove = [{group = 'users', to = 'town'}]\nfault = [{}]")
 	require.Equal(t, int64(1), p.Seed)
 	require.Equal(t, 3*time.Second, p.FailoverAfter)
-	require.Equal(t, Site{Name: "north-2", Nodes: 3, UplinkMbit: 100, Queue: 50 * time.Millisecond, Delay: 10 * time.Millisecond, LossBurst: 1, Images: AllImages}, p.Sites[1])
+	require.Equal(t, Site{Name: "north-2", Nodes: 3, UplinkMbit: 100, DownlinkMbit: 100, Queue: 50 * time.Millisecond, Delay: 10 * time.Millisecond, LossBurst: 1, Images: AllImages}, p.Sites[1])
 	phase := p.Phases[0]
 	require.True(t, phase.Shaped && phase.Measured)
 	require.Equal(t, 10*time.Minute, phase.Deadline)
@@ -74,17 +74,22 @@ func TestDefaults(t *testing.T) {
 	require.Equal(t, want, d.Profile)
 }
 
+// example returns the first on a page of the docs.
+func example(t *testing.T, name string) string {
+	page, err := os.ReadFile("../../../docs/" + name + ".md")
+	require.NoError(t, err)
+	_, text, _ := strings.Cut(string(page), "```toml\n")
+	text, _, _ = strings.Cut(text, "```")
+	return text
+}
+
 // The reference's example must stay a scenario, and the values that it shows must be the defaults.
 func TestDocumentedDefaults(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/scenarios.md")
-	require.NoError(t, err)
-	_, example, _ := strings.Cut(string(page), "```toml\n")
-	example, _, _ = strings.Cut(example, "```")
 	require.Equal(t, plan(t, `name = "example"
 site = [{name = "north"}, {name = "downtown"}]
 group = [{name = "commuters", site = "north"}]
 phase = [{name = "rush", churn = [{group = "commuters"}], move = [{group = "commuters", to = "downtown"}], fault = [{}]}]
-`).Desktops[0].Profile, plan(t, example).Desktops[0].Profile)
+`).Desktops[0].Profile, plan(t, example(t, "scenarios")).Desktops[0].Profile)
 }
 
 func TestProfileForms(t *testing.T) {
@@ -192,6 +197,7 @@ move = [{ group = "users", to = "home" }]
 
 func FuzzParse(f *testing.F) {
 	f.Add(world + "[profile.p]\nmemory_mix = {zero = [0, 100]}\n[[phase]]\nmove = [{group = 'users', to = 'home'}]\nfault = [{target = 'any'}]")
+	f.Add(week + "[habit.h]\noffice = 'town'\narrive = ['1h', '2h']\n[[event]]\nkind = 'patch'\ntarget = 'users'\nmib = 1\npublished = '1h'")
 	f.Fuzz(func(t *testing.T, text string) {
 		s, err := Parse([]byte(text))
 		if err != nil {

@@ -163,13 +163,28 @@ func (t *table) millis(key string, fallback float64) time.Duration {
 }
 
 func (t *table) duration(key string, fallback, least time.Duration) time.Duration {
-	text := typed(t, key, fallback.String(), `a duration in quotes, such as "5s"`)
-	d, err := time.ParseDuration(text)
-	if err != nil || d < least || d > longestDuration {
-		t.fail(key, `must be a duration from %v to 1000h, such as "5s", not %q`, least, text)
-		return fallback
+	return t.durationWithin(key, fallback, least, longestDuration)
+}
+
+func (t *table) durationWithin(key string, fallback, least, most time.Duration) time.Duration {
+	if v := t.get(key); v != nil {
+		return t.boundedDuration(key, v, least, most)
 	}
-	return d
+	return fallback
+}
+
+func (t *table) boundedDuration(key string, v any, least, most time.Duration) time.Duration {
+	text, quoted := v.(string)
+	d, err := time.ParseDuration(text)
+	switch {
+	case !quoted:
+		t.fail(key, `must be a duration in quotes, such as "5s", not %v`, v)
+	case err != nil || d < least || d > most:
+		t.fail(key, `must be a duration from %v to %.0fh, such as "5s" or "7h30m", not %q`, least, most.Hours(), text)
+	default:
+		return d
+	}
+	return least
 }
 
 // sub returns the table under a key, which is empty if the key is missing.

@@ -24,11 +24,11 @@ func (p *Plan) seatUsers() {
 	var movers, others []*Desktop
 	for _, i := range p.Rand("users").Perm(len(p.Desktops)) {
 		d := p.Desktops[i]
-		switch d.Screen = d.Screen || d.Profile.ScreenKbitS > 0; {
+		switch {
 		case d.Profile.MemoryBytes() < workload.MinServing:
 		case d.Screen:
 			d.User = true
-		case moves[d.Group]:
+		case moves[d.Group] || d.Group.Habit != nil:
 			movers = append(movers, d)
 		default:
 			others = append(others, d)
