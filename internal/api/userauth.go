@@ -128,6 +128,6 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.
 func (s *server) checkToken(ctx context.Context, desktop string) (err error) {
-	s.Site.Do(func() { err = s.Site.Agent.CheckToken(desktop, callerOf(ctx).id) })
+	s.Site.Do(func() { err = s.Site.Agent.Access().CheckToken(desktop, callerOf(ctx).id) })
 	return err
 }

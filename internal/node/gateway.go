@@ -43,7 +43,7 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 	} else {
 		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 			if err = gateway.ErrUnsure; n.site.Agent.Current() {
-				err = n.site.Agent.CheckToken(desktop, id)
+				err = n.site.Agent.Access().CheckToken(desktop, id)
 			}
 		})
 	}

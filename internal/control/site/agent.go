@@ -23,6 +23,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
@@ -114,6 +115,7 @@ type Config struct {
 type Agent struct {
 	cfg     Config
 	node    *port.Node
+	guard   *access.Guard
 	folders *copies.Folders
 	member  *consensus.Member
 	ledger  *ledger.Ledger
@@ -148,12 +150,9 @@ type Agent struct {
 	mismatches       map[ledger.Mismatch]bool // that have yet to be heard
 	survey           *survey                  // nil unless one is under way
 
-	announceAlarm *loop.Alarm
-	announced     int // rounds, each of which tries the next node of a site
-	tokenAges     tokenAges
-	stalls        stallQueue
-	holdups       holdups
-	uplink        atomic.Pointer[ledger.Uplink]
+	stalls  stallQueue
+	holdups holdups
+	uplink  atomic.Pointer[ledger.Uplink]
 }
 
 // Open reads the node's ledger. It blocks, so it is called before the loop runs anything else.
@@ -165,11 +164,11 @@ func Open(cfg Config) (*Agent, error) {
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
-	a.failureDetector.a, a.announceAlarm = a, loop.NewAlarm(cfg.Loop, a.announceRevocations)
+	a.failureDetector.a = a
 	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner = newOrderRunner(a)
-	a.tokenAges, a.chimes = newAges(), chimes{}
+	a.guard, a.chimes = access.New(a.node, guardPort{a}), chimes{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
@@ -234,6 +233,9 @@ func (a *Agent) State() *ledger.State { return a.ledger.State }
 
 // Copies returns what the node stores of desktops' disks.
 func (a *Agent) Copies() *copies.Folders { return a.folders }
+
+// Access returns the node's judge of tokens.
+func (a *Agent) Access() *access.Guard { return a.guard }
 
 // Joined returns the index at which this daemon joined its site, or zero.
 func (a *Agent) Joined() uint64 { return a.joined }
@@ -348,24 +350,13 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.read(from.Node, msg)
 	case Reading:
 		a.readingCame(from, msg)
-	case Revoked:
-		a.revoked(from.Node, msg)
 	case Paused:
 		a.orderRunner.paused(from.Node, msg)
 	case PausedHeard:
 		a.orderRunner.pausedHeard(from.Node, msg)
-	case AskTokens:
-		a.askedForTokens(from.Node, msg)
-	case AskAges:
-		a.askedForAges(from.Node, msg)
-	case Ages:
-		a.agesCame(msg)
-	case TokenList:
-		a.tokensCame(from.Node, msg)
-	case RevokedHeard:
-		a.revokedHeard(from.Node, msg)
 	default:
 		a.folders.Receive(from.Node, msg)
+		a.guard.Receive(from.Node, msg)
 		a.dispatchDirectory(from.Node, msg)
 	}
 }
@@ -390,7 +381,7 @@ func (a *Agent) changed(names []string) {
 		a.cfg.Log.Info("joined the site", "incarnation", a.cfg.Self.Incarnation, "adopted", len(a.cfg.Adopted))
 		a.adopt()
 		a.folders.Start()
-		a.recallAges()
+		a.guard.Start()
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
@@ -400,7 +391,7 @@ func (a *Agent) changed(names []string) {
 			a.desktop(name).reconcile()
 		}
 		a.runTask(name)
-		a.followAges(record)
+		a.guard.FollowDesktop(record)
 		a.cfg.Changed(record)
 	}
 	a.inherits = false
@@ -408,10 +399,7 @@ func (a *Agent) changed(names []string) {
 	a.muster.follow()
 	a.orderRunner.follow()
 	a.folders.Follow()
-	a.noteAges()
-	if len(a.ledger.Revoked.Owed) > 0 {
-		a.announceAlarm.In(announceRepeat)
-	}
+	a.guard.Follow()
 }
 
 func (a *Agent) quit(err error) {

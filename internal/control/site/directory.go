@@ -57,7 +57,9 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 		a.standing.heardLost(msg.Site, from, msg.Proof)
 	case ListNames:
 		a.nameSync.asked(from, msg)
-		a.repeatRevocations(from.Site(), msg)
+		if msg.After == "" && msg.View == a.ledger.Directory.View {
+			a.guard.RepeatRevocations(from.Site())
+		}
 	case NameList:
 		a.nameSync.answered(from, msg)
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
@@ -26,10 +27,10 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
 
-	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: Revoked{}, 57: RevokedHeard{},
+	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
 	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},
 
-	64: AskTokens{}, 65: TokenList{}, 66: AskAges{}, 67: Ages{},
+	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{},
 
 	70: Paused{}, 71: PausedHeard{},
 
@@ -66,7 +67,7 @@ func priority(msg any) loop.Priority {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat, health.Ping, health.Pong:
 		return loop.High
-	case Locate, Claim, Notice, Noticed, AskTokens: // their number goes by that of requests, and each is repeated until answered
+	case Locate, Claim, Notice, Noticed, access.AskTokens: // their number goes by that of requests, and each is repeated until answered
 		return loop.Low
 	}
 	return loop.Normal

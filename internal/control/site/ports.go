@@ -11,6 +11,10 @@ import (
 
 // The agent's parts see it only through port.Node and these.
 
+type guardPort struct{ a *Agent }
+
+func (p guardPort) Lease() clock.Time { return p.a.lease }
+
 type foldersPort struct{ a *Agent }
 
 func (p foldersPort) Reconcile(name string) { p.a.desktop(name).reconcile() }

@@ -60,8 +60,6 @@ type standing struct {
 	told    clock.Time
 	lost    bool
 	reports map[cluster.Site]*report
-
-	repeated map[cluster.Site]clock.Time // until when each site is not owed all revocations once more
 }
 
 func newStanding(a *Agent) (*standing, error) {
@@ -73,7 +71,7 @@ func newStanding(a *Agent) (*standing, error) {
 			return nil, err
 		}
 	}
-	s := &standing{agent: a, reports: map[cluster.Site]*report{}, repeated: map[cluster.Site]clock.Time{}}
+	s := &standing{agent: a, reports: map[cluster.Site]*report{}}
 	s.alarm = loop.NewAlarm(a.cfg.Loop, s.ask)
 	return s, nil
 }

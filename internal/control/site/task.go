@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
@@ -71,7 +72,7 @@ func (e *task) run() {
 		}
 	}
 	for _, site := range e.agent.ledger.ToAsk(rec) {
-		e.agent.node.SendSite(site, e.turn, AskTokens{e.name, rec.User, rec.Epoch})
+		e.agent.node.SendSite(site, e.turn, access.AskTokens{Name: e.name, User: rec.User, Epoch: rec.Epoch})
 	}
 	if claim, ok := e.agent.claim(e.name); ok {
 		e.agent.node.SendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)

@@ -12,7 +12,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-const orderRepeat = 200 * time.Millisecond
+const (
+	orderRepeat = 200 * time.Millisecond
+	pauseRepeat = time.Second
+)
 
 // The messages by which an order to pause or resume moves reaches a site that was cut off when it was given. Any node answers for its site.
 type (
@@ -43,7 +46,7 @@ func (s *orderRunner) follow() {
 		s.draining.In(orderRepeat)
 	}
 	if s.agent.joined != 0 && len(s.agent.ledger.OwedPauses) > 0 {
-		s.telling.In(announceRepeat)
+		s.telling.In(pauseRepeat)
 	}
 }
 

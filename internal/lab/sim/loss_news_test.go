@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -197,7 +198,7 @@ func TestAStandbySetsOneCheckpointAsideThoughItsDesktopHasLostItsMark(t *testing
 func TestARecoveryKeepsAChangeOfUserThatOnlyAnotherSiteHeardOf(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		d := newDisaster(s)
-		lose[site.Revoked](s, to("c"), func(p packet) bool { return p.from.Node.Site() == "b" })
+		lose[access.Revoked](s, to("c"), func(p packet) bool { return p.from.Node.Site() == "b" })
 		s.command("b", ledger.SetUser{Name: s.d.name, User: "max"})
 		s.run(soon)
 		d.strike()

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -16,7 +16,7 @@ func TestASweepEndsATokenThatLeavesItsDesktopWhileItsAgeIsAskedFor(t *testing.T)
 	playOnce(t, func(s stage) {
 		old, _, heal := s.replaceAtA()
 		s.restartDaemons(s.site("a")...)
-		asked := see[site.AskAges](s, to("c"))
+		asked := see[access.AskAges](s, to("c"))
 		heal()
 		s.until("site a has the sweep", 3*soon, func() bool { return len(asked.packets) > 0 })
 		s.command("a", ledger.SetUser{Name: s.d.name, User: "bob"})
@@ -29,7 +29,7 @@ func TestAHostDoesNotRefuseATokenByAnOldFinding(t *testing.T) {
 		_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
 		check := func() (verdict error) {
 			d := s.d.owner.daemon
-			d.post(func() { verdict = d.agent.CheckToken(s.d.name, id) })
+			d.post(func() { verdict = d.agent.Access().CheckToken(s.d.name, id) })
 			s.run(500 * time.Millisecond)
 			return verdict
 		}

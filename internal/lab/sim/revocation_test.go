@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -149,7 +150,7 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 		var verdict error
 		d := host.daemon
 		d.post(func() {
-			verdict = d.agent.CheckToken(s.d.name, id)
+			verdict = d.agent.Access().CheckToken(s.d.name, id)
 			d.agent.Vouch(s.d.name, id, func(l site.Located, _ error) { found = &l })
 		})
 		s.run(300 * time.Millisecond)
@@ -163,7 +164,7 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 func TestASweepSparesAReplacementThatCameFromAnotherSite(t *testing.T) {
 	play(t, func(s stage) {
 		old, replacement, heal := s.replaceAtA()
-		early := lose[site.AskAges](s) // so that b has to ask as it sweeps
+		early := lose[access.AskAges](s) // so that b has to ask as it sweeps
 		s.command("a", ledger.RequestMove{Name: s.d.name, ID: "m", To: "b"})
 		s.runsOn("b", 2*soon)
 		s.run(soon)

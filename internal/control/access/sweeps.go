@@ -1,4 +1,4 @@
-package site
+package access
 
 import (
 	"maps"
@@ -18,57 +18,55 @@ type tokenAges struct {
 	askedAt     map[uint64]clock.Time      // of the open questions about ages, by nonce
 	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
 	pruneAt     int                        // the size of issuedAfter
-
-	strangers map[Locate]finding // by a desktop's name and a token that it does not list
 }
 
 func newAges() tokenAges {
 	return tokenAges{
 		issuedAfter: map[pki.TokenID]clock.Time{}, askedAt: map[uint64]clock.Time{},
-		owedSince: map[uint64]clock.Time{}, strangers: map[Locate]finding{},
+		owedSince: map[uint64]clock.Time{},
 	}
 }
 
 // freshness returns a time since which the node's ledger has missed nothing.
-func (a *Agent) freshness() clock.Time { return a.lease.Add(-consensus.Lease) }
+func (g *Guard) freshness() clock.Time { return g.port.Lease().Add(-consensus.Lease) }
 
 // noteAges follows the ledger.
-func (a *Agent) noteAges() {
-	g := &a.tokenAges
-	for _, id := range a.ledger.JustIssued() {
-		if _, known := g.issuedAfter[id]; !known && a.lease != 0 {
-			g.issuedAfter[id] = a.freshness()
+func (g *Guard) noteAges() {
+	ages := &g.tokenAges
+	for _, id := range g.node.State().JustIssued() {
+		if _, known := ages.issuedAfter[id]; !known && g.port.Lease() != 0 {
+			ages.issuedAfter[id] = g.freshness()
 		}
 	}
-	if len(g.issuedAfter) > g.pruneAt {
-		maps.DeleteFunc(g.issuedAfter, func(id pki.TokenID, _ clock.Time) bool { return id.Expired(a.cfg.Loop.Wall()) })
-		g.pruneAt = 2 * len(g.issuedAfter)
+	if len(ages.issuedAfter) > ages.pruneAt {
+		maps.DeleteFunc(ages.issuedAfter, func(id pki.TokenID, _ clock.Time) bool { return id.Expired(g.node.Loop.Wall()) })
+		ages.pruneAt = 2 * len(ages.issuedAfter)
 	}
-	if len(a.ledger.Revoked.Owed) == 0 {
-		clear(g.owedSince)
+	if len(g.node.State().Revoked.Owed) == 0 {
+		clear(ages.owedSince)
 	}
-	for _, owed := range a.ledger.Revoked.Owed { // a new sweep is last, and the others are noted as they are announced
-		a.withAges(owed[len(owed)-1:])
+	for _, owed := range g.node.State().Revoked.Owed { // a new sweep is last, and the others are noted as they are announced
+		g.withAges(owed[len(owed)-1:])
 	}
 }
 
 // withAges returns a copy of owed revocations, in which sweeps are as much older as this node can vouch for.
-func (a *Agent) withAges(owed []ledger.Revocation) []ledger.Revocation {
+func (g *Guard) withAges(owed []ledger.Revocation) []ledger.Revocation {
 	owed = slices.Clone(owed)
 	for i, r := range owed {
 		if r.Sweep.ID == 0 {
 			continue
 		}
-		if _, known := a.tokenAges.owedSince[r.Sweep.ID]; !known {
-			a.tokenAges.owedSince[r.Sweep.ID] = a.now()
+		if _, known := g.tokenAges.owedSince[r.Sweep.ID]; !known {
+			g.tokenAges.owedSince[r.Sweep.ID] = g.node.Now()
 		}
-		owed[i].Sweep.Age += a.now().Sub(a.tokenAges.owedSince[r.Sweep.ID])
+		owed[i].Sweep.Age += g.node.Now().Sub(g.tokenAges.owedSince[r.Sweep.ID])
 	}
 	return owed
 }
 
-func (a *Agent) isNewSweep(r ledger.Revocation) bool {
-	return r.Sweep.ID != 0 && a.ledger.Guarded() && !a.ledger.HasSwept(r.Sweep)
+func (g *Guard) isNewSweep(r ledger.Revocation) bool {
+	return r.Sweep.ID != 0 && g.node.State().Guarded() && !g.node.State().HasSwept(r.Sweep)
 }
 
 // suspects are the tokens that sweeps may end, by the sweeps' IDs.
@@ -76,14 +74,14 @@ type suspects map[uint64][]pki.TokenID
 
 // suspectsOf returns those of the new sweeps among the news. An earlier suspect that has left the ledger may be in another site's,
 // so it stays one, even if another node has finished the sweep.
-func (a *Agent) suspectsOf(news []ledger.Revocation, earlier suspects) suspects {
+func (g *Guard) suspectsOf(news []ledger.Revocation, earlier suspects) suspects {
 	all := suspects{}
 	for _, r := range news {
-		isNew, kept := a.isNewSweep(r), slices.Clone(earlier[r.Sweep.ID])
+		isNew, kept := g.isNewSweep(r), slices.Clone(earlier[r.Sweep.ID])
 		if !isNew && len(kept) == 0 {
 			continue
 		}
-		listed := a.ledger.Sweepable(r.Sweep)
+		listed := g.node.State().Sweepable(r.Sweep)
 		if kept = slices.DeleteFunc(kept, func(id pki.TokenID) bool { return slices.Contains(listed, id) }); isNew {
 			kept = append(kept, listed...)
 		}
@@ -93,18 +91,18 @@ func (a *Agent) suspectsOf(news []ledger.Revocation, earlier suspects) suspects 
 }
 
 // sweptTokens returns revocations of the suspects that the sweeps among the news end. It fails while the ledger may lack a token.
-func (a *Agent) sweptTokens(news []ledger.Revocation, came clock.Time, all suspects) (ended []ledger.Revocation, ok bool) {
+func (g *Guard) sweptTokens(news []ledger.Revocation, came clock.Time, all suspects) (ended []ledger.Revocation, ok bool) {
 	for _, r := range news {
 		ids, open := all[r.Sweep.ID]
 		if !open {
 			continue
 		}
 		given := came.Add(-atLeast(r.Sweep.Age))
-		if a.freshness() < given {
+		if g.freshness() < given {
 			return nil, false
 		}
 		for _, id := range ids {
-			if after, known := a.tokenAges.issuedAfter[id]; !known || after < given {
+			if after, known := g.tokenAges.issuedAfter[id]; !known || after < given {
 				ended = append(ended, ledger.Revocation{Token: id})
 			}
 		}

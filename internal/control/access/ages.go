@@ -1,4 +1,4 @@
-package site
+package access
 
 import (
 	"maps"
@@ -32,10 +32,10 @@ type (
 )
 
 // ageless returns the suspects that would be ended for want of an age, and have not been asked about.
-func (a *Agent) ageless(all, asked suspects) (ids []pki.TokenID) {
+func (g *Guard) ageless(all, asked suspects) (ids []pki.TokenID) {
 	for _, sweep := range slices.Sorted(maps.Keys(all)) {
 		for _, id := range all[sweep] {
-			if a.lacksAge(id) && !slices.Contains(asked[sweep], id) && !slices.Contains(ids, id) {
+			if g.lacksAge(id) && !slices.Contains(asked[sweep], id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}
@@ -44,80 +44,80 @@ func (a *Agent) ageless(all, asked suspects) (ids []pki.TokenID) {
 }
 
 // recallAges has a daemon that has just started ask its neighbours about the site's tokens, so that restarts in turn lose no age.
-func (a *Agent) recallAges() {
+func (g *Guard) recallAges() {
 	var ids []pki.TokenID
-	for _, name := range a.ledger.Names() {
-		d := a.ledger.Desktop(name)
+	for _, name := range g.node.State().Names() {
+		d := g.node.State().Desktop(name)
 		ids = append(append(ids, d.Departed.Tokens...), d.Unrevoked()...)
 	}
-	a.fetchAges(ids, a.site())
+	g.fetchAges(ids, g.node.Site())
 }
 
-// followAges asks the site from which a desktop arrives about its tokens, since that site may be silent by the time of a sweep.
-func (a *Agent) followAges(d *ledger.Desktop) {
-	if in := d.Attempt; in.Inbound() && in.Index == a.ledger.Index && in.From.Node.Site() != a.site() {
-		a.fetchAges(in.History.Unrevoked(), in.From.Node.Site())
+// FollowDesktop asks the site from which a desktop arrives about its tokens, since that site may be silent by the time of a sweep.
+func (g *Guard) FollowDesktop(d *ledger.Desktop) {
+	if in := d.Attempt; in.Inbound() && in.Index == g.node.State().Index && in.From.Node.Site() != g.node.Site() {
+		g.fetchAges(in.History.Unrevoked(), in.From.Node.Site())
 	}
 }
 
 // fetchAges waits a little first, which keeps its messages out of a move's freeze.
-func (a *Agent) fetchAges(ids []pki.TokenID, from cluster.Site) {
-	if a.ledger.Guarded() && slices.ContainsFunc(ids, a.lacksAge) {
-		a.cfg.Loop.After(ageWait, func() { a.learnAges(ids, []cluster.Site{from}, func() {}) })
+func (g *Guard) fetchAges(ids []pki.TokenID, from cluster.Site) {
+	if g.node.State().Guarded() && slices.ContainsFunc(ids, g.lacksAge) {
+		g.node.Loop.After(ageWait, func() { g.learnAges(ids, []cluster.Site{from}, func() {}) })
 	}
 }
 
-func (a *Agent) lacksAge(id pki.TokenID) bool {
-	_, known := a.tokenAges.issuedAfter[id]
+func (g *Guard) lacksAge(id pki.TokenID) bool {
+	_, known := g.tokenAges.issuedAfter[id]
 	return !known
 }
 
 // learnAges asks the sites' nodes about the tokens, and calls done when the answers have had their time.
-func (a *Agent) learnAges(ids []pki.TokenID, sites []cluster.Site, done func()) {
-	nonce := a.cfg.Rand.Uint64()
-	a.tokenAges.askedAt[nonce] = a.now()
+func (g *Guard) learnAges(ids []pki.TokenID, sites []cluster.Site, done func()) {
+	nonce := g.node.Rand.Uint64()
+	g.tokenAges.askedAt[nonce] = g.node.Now()
 	var ask func(left int)
 	ask = func(left int) {
 		if left == 0 {
-			delete(a.tokenAges.askedAt, nonce)
+			delete(g.tokenAges.askedAt, nonce)
 			done()
 			return
 		}
-		lacking := slices.DeleteFunc(slices.Clone(ids), func(id pki.TokenID) bool { return !a.lacksAge(id) })
+		lacking := slices.DeleteFunc(slices.Clone(ids), func(id pki.TokenID) bool { return !g.lacksAge(id) })
 		for _, site := range sites {
-			for _, node := range a.cfg.Roster.Nodes(site) {
+			for _, node := range g.node.Roster.Nodes(site) {
 				for some := range slices.Chunk(lacking, ledger.MaxTokens*4) {
-					a.Send(node, AskAges{nonce, some})
+					g.node.Send(node, AskAges{nonce, some})
 				}
 			}
 		}
-		a.cfg.Loop.After(ageWait, func() { ask(left - 1) })
+		g.node.Loop.After(ageWait, func() { ask(left - 1) })
 	}
 	ask(ageQuestions)
 }
 
-func (a *Agent) askedForAges(from cluster.Node, q AskAges) {
+func (g *Guard) askedForAges(from cluster.Node, q AskAges) {
 	ages := map[pki.TokenID]time.Duration{}
 	for _, id := range q.Tokens {
-		if after, known := a.tokenAges.issuedAfter[id]; known {
-			ages[id] = a.now().Sub(after)
+		if after, known := g.tokenAges.issuedAfter[id]; known {
+			ages[id] = g.node.Now().Sub(after)
 		}
 	}
 	if len(ages) > 0 {
-		a.Send(from, Ages{q.Nonce, ages})
+		g.node.Send(from, Ages{q.Nonce, ages})
 	}
 }
 
 // agesCame counts back from the question, so that an answer which was held up makes no token seem younger.
-func (a *Agent) agesCame(msg Ages) {
-	asked, waiting := a.tokenAges.askedAt[msg.Nonce]
+func (g *Guard) agesCame(msg Ages) {
+	asked, waiting := g.tokenAges.askedAt[msg.Nonce]
 	if !waiting {
 		return
 	}
 	for id, age := range msg.AtMost {
 		after := asked.Add(-atMost(age))
-		if before, known := a.tokenAges.issuedAfter[id]; !known || before < after {
-			a.tokenAges.issuedAfter[id] = after
+		if before, known := g.tokenAges.issuedAfter[id]; !known || before < after {
+			g.tokenAges.issuedAfter[id] = after
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package site
+package access
 
 import (
 	"errors"
@@ -29,14 +29,20 @@ type (
 // maxStrangers bounds the tokens that are waiting for a verdict, or have had it.
 const maxStrangers = 4096
 
+// A visit is a token that is shown to a desktop.
+type visit struct {
+	desktop string
+	token   pki.TokenID
+}
+
 // A finding is an unbroken run of checks in which a desktop did not list a token. Tokens in use are checked twice a second.
 type finding struct{ since, latest clock.Time }
 
 // CheckToken is the ledger's, but calls a token a stranger's only once the ledger is newer than the first such finding.
 // Another node may have let it in, on an entry that this one has yet to get.
-func (a *Agent) CheckToken(name string, id pki.TokenID) error {
-	key, strangers := Locate{Name: name, Token: id}, a.tokenAges.strangers
-	err := a.ledger.CheckToken(a.cfg.Self.Node, name, id, a.cfg.Loop.Wall())
+func (g *Guard) CheckToken(name string, id pki.TokenID) error {
+	key, strangers := visit{name, id}, g.strangers
+	err := g.node.State().CheckToken(g.node.Self.Node, name, id, g.node.Loop.Wall())
 	if !errors.Is(err, ledger.ErrStranger) {
 		delete(strangers, key)
 		return err
@@ -45,24 +51,27 @@ func (a *Agent) CheckToken(name string, id pki.TokenID) error {
 	if !known && len(strangers) >= maxStrangers {
 		clear(strangers)
 	}
-	if !known || a.now().Sub(f.latest) > consensus.Lease { // the token may have been given back since
-		f.since = a.now()
+	if !known || g.node.Now().Sub(f.latest) > consensus.Lease { // the token may have been given back since
+		f.since = g.node.Now()
 	}
-	f.latest = a.now()
-	if strangers[key] = f; a.freshness() < f.since {
+	f.latest = g.node.Now()
+	if strangers[key] = f; g.freshness() < f.since {
 		return ledger.ErrUndecided
 	}
 	return err
 }
 
-func (a *Agent) askedForTokens(from cluster.Node, q AskTokens) {
-	if a.Current() {
-		a.Send(from, TokenList{q, a.ledger.TokensOf(q.User, a.cfg.Loop.Wall())})
+func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
+	if g.node.Current() {
+		g.node.Send(from, TokenList{q, g.node.State().TokensOf(q.User, g.node.Loop.Wall())})
 	}
 }
 
-func (a *Agent) tokensCame(from cluster.Node, msg TokenList) {
-	if e := a.tasks[msg.Name]; e != nil && len(msg.Tokens) <= ledger.MaxTokens && slices.Contains(a.ledger.ToAsk(e.record), from.Site()) {
-		e.propose(ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: msg.Tokens})
+func (g *Guard) tokensCame(from cluster.Node, msg TokenList) {
+	if g.inheriting[msg.Name] || len(msg.Tokens) > ledger.MaxTokens || !slices.Contains(g.node.State().ToAsk(g.node.State().Desktop(msg.Name)), from.Site()) {
+		return
 	}
+	g.inheriting[msg.Name] = true
+	c := ledger.Inherit{Name: msg.Name, User: msg.User, Epoch: msg.Epoch, From: from.Site(), Tokens: msg.Tokens}
+	g.node.Propose(c, func(error) { delete(g.inheriting, msg.Name) })
 }

@@ -1,0 +1,87 @@
+package access
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	announceRepeat = time.Second
+	maxRevocations = 128 // in one message
+)
+
+// The messages by which revocations reach a site that was cut off when they were made. Any node answers for its site.
+type (
+	// Revoked tells a site of revocations. It can only take rights away.
+	Revoked struct{ Revocations []ledger.Revocation }
+
+	// RevokedHeard says that they are in its ledger.
+	RevokedHeard struct{ Revocations []ledger.Revocation }
+)
+
+// announceRevocations repeats the revocations that the site owes to others. Every node keeps the alarm, and the leader sends.
+func (g *Guard) announceRevocations() {
+	owed := g.node.State().Revoked.Owed
+	if len(owed) == 0 || g.node.Joined() == 0 {
+		return
+	}
+	leading := g.node.Leading()
+	g.announced++
+	for _, site := range slices.Sorted(maps.Keys(owed)) {
+		if all := g.withAges(owed[site]); leading {
+			g.node.SendSite(site, g.announced, Revoked{all[:min(len(all), maxRevocations)]})
+		}
+	}
+	g.announceAlarm.In(announceRepeat)
+}
+
+// RepeatRevocations owes a site all revocations again as it begins a name sync. It may be new, have lost
+// entries, or be about to recover a desktop whose tokens a lost site had no time to tell it of.
+func (g *Guard) RepeatRevocations(site cluster.Site) {
+	if !g.node.Current() || g.node.Now() < g.repeated[site] {
+		return
+	}
+	if all := g.node.State().Revoked.All(); len(all) > 0 {
+		g.repeated[site] = g.node.Now().Add(announceRepeat)
+		for some := range slices.Chunk(all, maxRevocations) {
+			g.node.Propose(ledger.Revoke{Revocations: some, Tell: []cluster.Site{site}}, nil)
+		}
+	}
+}
+
+func (g *Guard) revoked(from cluster.Node, msg Revoked) {
+	g.hearRevocations(from, msg, g.node.Now(), nil)
+}
+
+// hearRevocations acts on a message that came at the given time. Its sweeps wait until each token of unknown age has been asked about.
+func (g *Guard) hearRevocations(from cluster.Node, msg Revoked, came clock.Time, asked suspects) {
+	if len(msg.Revocations) > maxRevocations || !g.node.Current() {
+		return
+	}
+	all := g.suspectsOf(msg.Revocations, asked)
+	ended, swept := g.sweptTokens(msg.Revocations, came, all)
+	if ids := g.ageless(all, asked); swept && len(ids) > 0 {
+		ended, swept = slices.DeleteFunc(ended, func(r ledger.Revocation) bool { return slices.Contains(ids, r.Token) }), false
+		g.learnAges(ids, g.node.Roster.Sites(), func() { g.hearRevocations(from, msg, came, all) })
+	}
+	if len(ended) > 0 {
+		g.node.Propose(ledger.Revoke{Revocations: ended, Tell: g.node.Roster.Sites()}, nil)
+	}
+	news := slices.DeleteFunc(slices.Clone(msg.Revocations), func(r ledger.Revocation) bool { return !swept && r.Sweep.ID != 0 })
+	g.node.Propose(ledger.Revoke{Revocations: news}, func(err error) {
+		if err == nil && swept {
+			g.node.Send(from, RevokedHeard(msg))
+		}
+	})
+}
+
+func (g *Guard) revokedHeard(from cluster.Node, msg RevokedHeard) {
+	if len(msg.Revocations) <= maxRevocations && len(g.node.State().Revoked.Owed[from.Site()]) > 0 {
+		g.node.Propose(ledger.Delivered{Site: from.Site(), Revocations: msg.Revocations}, nil)
+	}
+}
