@@ -16,12 +16,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 )
 
-const (
-	defaultMemory = 256 << 20
-	defaultGuest  = "standin"
-)
+const defaultMemory = 256 << 20
 
 // CreateDesktop goes to the site asked for, which claims the name, and then to the host, which knows how the boot goes.
 func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) (*apiv1.CreateDesktopResponse, error) {
@@ -55,7 +54,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 			}
 		}
 		d, err := s.booted(ctx, q.GetName())
-		return &apiv1.CreateDesktopResponse{Desktop: d}, err
+		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: notice(q, d)}, err
 	})
 }
 
@@ -129,10 +128,27 @@ func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRe
 	})
 }
 
-func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopRequest) (ledger.Spec, error) {
-	spec := ledger.Spec{
-		ID: id, Guest: cmp.Or(q.GetGuest(), defaultGuest), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(),
+// specify writes a virtual machine that it has chosen into the request, for whichever node that is passed on to.
+func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopRequest) (spec ledger.Spec, err error) {
+	image, err := s.resolve(ctx, q.GetImage())
+	if err != nil {
+		return spec, err
+	}
+	spec = ledger.Spec{
+		ID: id, Guest: q.GetGuest(), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(), Layers: image.Layers, DiskBytes: image.Size,
 		MemoryBytes: int64(min(cmp.Or(q.GetMemoryBytes(), defaultMemory), math.MaxInt64)),
+	}
+	if spec.Guest == "" {
+		content, err := s.inspect(ctx, image.Layers)
+		if err != nil {
+			return spec, err
+		}
+		if spec.Guest, spec.Args, err = choice.Choose(content, spec.Args); err != nil {
+			return spec, invalid("image %s %w", spec.Image, err)
+		}
+		if spec.Guest == qemu.Command {
+			q.Guest = spec.Guest
+		}
 	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {
@@ -141,7 +157,13 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	if err := driver.Check(guest.Config{ID: id, Desktop: q.GetName(), MemoryBytes: spec.MemoryBytes, Args: spec.Args}); err != nil {
 		return spec, invalid("desktop %s: %w", q.GetName(), err)
 	}
-	image, err := s.resolve(ctx, spec.Image)
-	spec.Layers, spec.DiskBytes = image.Layers, image.Size
-	return spec, err
+	return spec, nil
+}
+
+// notice tells of a stand-in that was given other Args than were asked for, to keep it off its disk.
+func notice(q *apiv1.CreateDesktopRequest, d *apiv1.Desktop) string {
+	if d == nil || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
+		return ""
+	}
+	return fmt.Sprintf("image %s has a file system but nothing to boot, so %s is a stand-in that leaves its disk alone", q.GetImage(), d.GetName())
 }

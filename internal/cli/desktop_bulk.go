@@ -21,6 +21,7 @@ func newDesktopBulkCommand() *cobra.Command {
 		Long: `Create the desktops that a CSV file lists, each at its home site, and keep each copied ahead between home and work.
 
 The columns are name, home and work, and optionally user, image, memory, guest and cpus. The flags fill empty cells.
+With no guest, a bootable image gets a virtual machine.
 The columns "leaves home" and "leaves work" may give a user's usual times, in this machine's time zone.
 Nothing is changed unless the whole file is right. A desktop that exists only has its sites and times brought up to date,
 so the command may be run again. 'desktop ready' shows how far the copying has come.`,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/sheet"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 )
@@ -27,6 +29,7 @@ type inventory struct {
 	drained  map[string]bool
 	images   []*apiv1.Image
 	desktops map[string]*apiv1.Desktop
+	content  func(*apiv1.Image) (choice.Content, error)
 
 	siteNames, imageNames, desktopNames, userNames spelling
 }
@@ -49,7 +52,7 @@ func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) 
 	if err != nil {
 		return nil, err
 	}
-	v.images = images.GetImages()
+	v.images, v.content = images.GetImages(), inspectOnce(ctx, api)
 	for _, image := range v.images {
 		v.imageNames.add(image.GetName())
 	}
@@ -62,10 +65,31 @@ func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) 
 	return v, cmp.Or(err, incomplete(desktops.GetUnreachableSites()), incomplete(images.GetUnreachableSites()))
 }
 
+// inspectOnce asks about each image once, whichever sites have it.
+func inspectOnce(ctx context.Context, api *client.Client) func(*apiv1.Image) (choice.Content, error) {
+	asked := map[string]func() (choice.Content, error){}
+	return func(image *apiv1.Image) (choice.Content, error) {
+		key := strings.Join(image.GetLayers(), " ")
+		if asked[key] == nil {
+			asked[key] = sync.OnceValues(func() (choice.Content, error) { return inspect(ctx, api, image) })
+		}
+		return asked[key]()
+	}
+}
+
+// image returns nil if the site has none of that name.
+func (v *inventory) image(site, name string) *apiv1.Image {
+	if i := slices.IndexFunc(v.images, func(i *apiv1.Image) bool { return i.GetName() == name && i.GetSite() == site }); i >= 0 {
+		return v.images[i]
+	}
+	return nil
+}
+
 // A step is what one row of a sheet asks for, with the flags in its empty cells, and its names as the cluster spells them.
 type step struct {
 	sheet.Row
 	wish     guestWish
+	unnamed  bool           // the wish's kind was chosen from the image
 	existing *apiv1.Desktop // or nil
 }
 
@@ -92,6 +116,13 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		v.userNames.add(row.User) // so a new user's first spelling holds for their other rows
 		s := step{Row: row, existing: v.desktops[row.Name]}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
+		if image := v.image(row.Home, row.Image); s.wish.kind == "" && image != nil {
+			if s.wish.kind, err = v.kindOn(image, flags); err != nil {
+				faults = append(faults, row.Errorf("%w", err))
+				continue
+			}
+			s.unnamed = true
+		}
 		if s.wish.kind == qemu.Command {
 			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
 		} else {
@@ -105,6 +136,21 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 	return steps, errors.Join(faults...)
 }
 
+// kindOn chooses for a row that names no guest. Of the flags only a workload has a say, since the others are for whichever rows are virtual machines.
+func (v *inventory) kindOn(image *apiv1.Image, flags guestWish) (string, error) {
+	disk, err := v.content(image)
+	if err != nil {
+		return "", err
+	}
+	kind, err := guestWish{profile: flags.profile}.kindFor(disk)
+	if err != nil && disk.Bootable { // so the workload is for other rows
+		return qemu.Command, nil
+	} else if err != nil {
+		return "", fmt.Errorf("image %s %w", image.GetName(), err)
+	}
+	return kind, nil
+}
+
 func (v *inventory) check(s step) error {
 	for _, site := range []string{s.Home, s.Work} {
 		if !slices.Contains(v.sites, site) {
@@ -112,7 +158,7 @@ func (v *inventory) check(s step) error {
 		}
 	}
 	switch g := s.wish.choose(); {
-	case s.CPUs != 0 && g.kind != qemu.Command:
+	case s.CPUs != 0 && g.kind == standin.Command:
 		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
 	case s.existing != nil:
 		return s.checkExisting()
@@ -120,7 +166,7 @@ func (v *inventory) check(s step) error {
 		return fmt.Errorf("site %s is drained, and takes no new desktop: see 'site undrain'", s.Home)
 	case s.Image == "":
 		return fmt.Errorf("desktop %s has no image: add an image column, or give --image", s.Name)
-	case !slices.ContainsFunc(v.images, func(i *apiv1.Image) bool { return i.GetName() == s.Image && i.GetSite() == s.Home }):
+	case v.image(s.Home, s.Image) == nil:
 		return fmt.Errorf("site %s has no image %s: see 'image list' and 'image push'", s.Home, s.Image)
 	case g.kind == qemu.Command:
 		return qemu.CheckHardware(int64(g.memory), g.args)
@@ -196,6 +242,9 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	case effect == unchanged:
 		return nil
 	case effect == created:
+		if s.unnamed && g.kind == standin.Command { // naming it would let it write over anything
+			g.kind = ""
+		}
 		_, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
 			NamesChecked: true,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
 func newDesktopCreateCommand() *cobra.Command {
@@ -15,19 +16,20 @@ func newDesktopCreateCommand() *cobra.Command {
 		Short: "Create a desktop and boot it",
 		Long: `Create a desktop and boot it.
 
-The desktop is a stand-in that does office work, unless --workload gives it a TOML profile.
-With --workload off, it leaves its memory alone and never uses its disk.
+If the image is a disk that a PC boots, the desktop is a virtual machine.
 
-With --guest qemu it is a virtual machine, and the image must be a disk that a PC's BIOS can boot.`,
+Otherwise it is a stand-in that does office work, unless --workload gives it a TOML profile.
+With --workload off, it leaves its memory alone and never uses its disk.
+It writes over a partition table or a file system only with --guest standin.`,
 		Example: `  driftdesk desktop create alice --image debian --user alice
-  driftdesk desktop create bob --image debian --site harbor --memory 1GiB --workload busy.toml
-  driftdesk desktop create carol --image debian --guest qemu --memory 2GiB --cpus 4 --ssh-key carol.pub`,
+  driftdesk desktop create bob --image blank --site harbor --memory 1GiB --workload busy.toml
+  driftdesk desktop create carol --image debian --memory 2GiB --cpus 4 --ssh-key carol.pub`,
 		Args: takes("NAME"),
 	}
 	image, site, output := requiredFlag(cmd, "image", "the `IMAGE` that its disk starts as"), siteChoice(cmd), jsonFlag(cmd)
-	user, readGuest := ownerFlag(cmd), oneGuestFlags(cmd, "")
+	user, readGuest := ownerFlag(cmd), oneGuestFlags(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		guest, err := readGuest()
+		wish, err := readGuest()
 		if err != nil {
 			return err
 		}
@@ -35,12 +37,16 @@ With --guest qemu it is a virtual machine, and the image must be a disk that a P
 		if err != nil {
 			return err
 		}
+		guest := wish.choose()
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		})
 		if err != nil {
 			return err
+		}
+		if answer.GetNotice() != "" {
+			show.Line(cmd.ErrOrStderr(), "%s", answer.GetNotice())
 		}
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/storage/image/qcow2"
 )
 
@@ -71,21 +72,17 @@ func newDesktopImportCommand() *cobra.Command {
 The disk becomes a layer that only this desktop uses. With --on, the layer keeps only what differs
 from that image, so it takes less room and the desktop's first move sends less.
 
-To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alone unless it is given a --workload.`,
-		Example: "  driftdesk desktop import alice alice.qcow2 --on debian --guest qemu --memory 2GiB --user alice",
+A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which leaves it alone unless it is given a --workload.`,
+		Example: "  driftdesk desktop import alice alice.qcow2 --on debian --memory 2GiB --user alice",
 		Args:    takes("NAME", "FILE"),
 	}
 	parent, open := cmd.Flags().String("on", "", "the `IMAGE` that the disk began as"), diskFileFlag(cmd)
-	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), oneGuestFlags(cmd, idleProfile), jsonFlag(cmd)
+	site, user, readGuest, output := siteChoice(cmd), ownerFlag(cmd), oneGuestFlags(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (err error) {
 		ctx, id := cmd.Context(), client.NewID()
-		guest, err := readGuest()
+		wish, err := readGuest()
 		if err != nil {
 			return err
-		}
-		q := &apiv1.CreateDesktopRequest{
-			RequestId: id, Name: args[0], User: *user, Image: "import-" + id, PrivateImage: true,
-			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		}
 		if err := cluster.CheckUser(*user); err != nil && *user != "" {
 			return exitf(exitUsage, "--user: %w", err)
@@ -95,6 +92,14 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 			return err
 		}
 		defer source.Close()
+		guest, err := guestOfFile(wish, args[1], source)
+		if err != nil {
+			return err
+		}
+		q := &apiv1.CreateDesktopRequest{
+			RequestId: id, Name: args[0], User: *user, Image: "import-" + id, PrivateImage: true,
+			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
+		}
 		if taken, err := api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: q.GetName(), WithDeleted: true}); connect.CodeOf(err) != connect.CodeNotFound {
 			return cmp.Or(err, exitf(exitRefused, "desktop %s %s, or choose another name", q.GetName(),
 				either(taken.GetDesktop().GetDeletion() == nil, "already exists: delete and erase it first", "is deleted, and keeps its name: erase it first")))
@@ -119,4 +124,23 @@ To boot the disk's own system, give --guest qemu. A stand-in leaves the disk alo
 		}
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
+}
+
+// guestOfFile chooses before anything is sent. A stand-in is idle unless it is given a workload, since any disk that is imported holds somebody's data.
+func guestOfFile(w guestWish, path string, source client.Source) (_ guestChoice, err error) {
+	head := make([]byte, choice.HeadBytes)
+	for e, err := range source.Extents() {
+		if err != nil {
+			return guestChoice{}, err
+		}
+		if e.Offset >= choice.HeadBytes {
+			break
+		}
+		copy(head[e.Offset:], e.Data)
+	}
+	if w.kind, err = w.kindFor(choice.Inspect(head)); err != nil {
+		return guestChoice{}, exitf(exitRefused, "%s %w", path, err)
+	}
+	w.profile = cmp.Or(w.profile, new(idleProfile))
+	return w.choose(), nil
 }

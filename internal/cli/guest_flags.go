@@ -2,13 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
@@ -42,7 +47,7 @@ type guestChoice struct {
 func guestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
 	flags := cmd.Flags()
 	size := flags.String("memory", config.Size(usualMemory).String(), "the `SIZE` of its memory")
-	kind := flags.String("guest", standin.Command, "the `KIND` of desktop: standin or qemu")
+	kind := flags.String("guest", "", "the `KIND` of desktop: standin or qemu (default qemu if the disk is bootable)")
 	profile := flags.String("workload", "", "a stand-in's profile `FILE`, or \"off\"")
 	cpus := flags.Int("cpus", qemu.DefaultCPUs, "a qemu guest's `NUMBER` of processors")
 	keyFile := flags.String("ssh-key", "", "a `FILE` of public SSH keys, which cloud-init in a qemu guest lets in")
@@ -77,19 +82,15 @@ func guestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
 	}
 }
 
-// oneGuestFlags is guestFlags for a command that makes one desktop. A stand-in has the usual profile unless it is given another.
-func oneGuestFlags(cmd *cobra.Command, usualProfile string) (read func() (guestChoice, error)) {
+// oneGuestFlags is guestFlags for a command that makes one desktop.
+func oneGuestFlags(cmd *cobra.Command) (read func() (guestWish, error)) {
 	readWish := guestFlags(cmd)
-	return func() (guestChoice, error) {
+	return func() (guestWish, error) {
 		w, err := readWish()
-		if err == nil {
-			err = w.checkUsed(w.kind == qemu.Command, w.kind != qemu.Command)
-		}
 		if err != nil {
-			return guestChoice{}, err
+			return w, err
 		}
-		w.profile = cmp.Or(w.profile, &usualProfile)
-		return w.choose(), nil
+		return w, w.checkUsed(w.kind == qemu.Command || w.kind == "" && w.profile == nil, w.kind != qemu.Command)
 	}
 }
 
@@ -106,15 +107,33 @@ func (w guestWish) checkUsed(anyQEMU, anyStandIn bool) error {
 	return nil
 }
 
-// choose fills in the defaults.
+// choose fills in the defaults. A kind that has not been named is left to the cluster.
 func (w guestWish) choose() guestChoice {
-	g := guestChoice{kind: cmp.Or(w.kind, standin.Command), memory: uint64(cmp.Or(w.memory, usualMemory))}
-	if g.kind == qemu.Command {
+	g := guestChoice{kind: w.kind, memory: uint64(cmp.Or(w.memory, usualMemory))}
+	if w.kind == qemu.Command || w.cpus != 0 || w.sshKeys != nil {
 		g.args = qemu.Settings{CPUs: cmp.Or(w.cpus, qemu.DefaultCPUs), SSHKeys: w.sshKeys}.Args()
 	} else if w.profile != nil {
 		g.args = *w.profile
 	}
 	return g
+}
+
+// kindFor returns the kind of guest that the wish comes to on a disk. An error follows the disk's name.
+func (w guestWish) kindFor(disk choice.Content) (string, error) {
+	if w.kind != "" {
+		return w.kind, nil
+	}
+	kind, _, err := choice.Choose(disk, w.choose().args)
+	return kind, err
+}
+
+// inspect asks an image's site what it holds.
+func inspect(ctx context.Context, api *client.Client, image *apiv1.Image) (choice.Content, error) {
+	found, err := api.InspectImage(ctx, &apiv1.InspectImageRequest{Site: image.GetSite(), Layers: image.GetLayers()})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = exitf(exitRefused, "site %s must be upgraded before it can choose a guest: name one", image.GetSite())
+	}
+	return choice.Content{Name: found.GetContent(), Bootable: found.GetBootable()}, err
 }
 
 // readProfile checks only the file's form. Its values depend on the disk, which the node knows.

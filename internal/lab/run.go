@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
@@ -125,7 +126,7 @@ func (r *run) boot(ctx context.Context, d *desktop) error {
 	}
 	if _, err := ask(ctx, r, d.where, api.CreateDesktop, &apiv1.CreateDesktopRequest{
 		RequestId: rand.Text(), Name: d.ID, Site: string(d.Home), Image: d.base.name(), MemoryBytes: uint64(d.Profile.MemoryBytes()), User: d.userName(),
-		NamesChecked: true,
+		Guest: standin.Command, NamesChecked: true,
 	}); err != nil {
 		return err
 	}

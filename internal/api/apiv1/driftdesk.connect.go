@@ -75,6 +75,9 @@ const (
 	// DriftdeskServiceStackImageProcedure is the fully-qualified name of the DriftdeskService's
 	// StackImage RPC.
 	DriftdeskServiceStackImageProcedure = "/driftdesk.v1.DriftdeskService/StackImage"
+	// DriftdeskServiceInspectImageProcedure is the fully-qualified name of the DriftdeskService's
+	// InspectImage RPC.
+	DriftdeskServiceInspectImageProcedure = "/driftdesk.v1.DriftdeskService/InspectImage"
 	// DriftdeskServiceListImagesProcedure is the fully-qualified name of the DriftdeskService's
 	// ListImages RPC.
 	DriftdeskServiceListImagesProcedure = "/driftdesk.v1.DriftdeskService/ListImages"
@@ -272,6 +275,8 @@ type DriftdeskServiceClient interface {
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[ImportImageRequest, ImportImageResponse], error)
 	// Names a list of existing layers at one site.
 	StackImage(context.Context, *StackImageRequest) (*StackImageResponse, error)
+	// Says what the disk that some layers make begins with. The node fetches any that it lacks.
+	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
 	ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error)
 	// Names an image at other sites, whose nodes then fetch its layers in idle link time.
 	PushImage(context.Context, *PushImageRequest) (*PushImageResponse, error)
@@ -474,6 +479,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceStackImageProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("StackImage")),
+			connect.WithClientOptions(opts...),
+		),
+		inspectImage: connect.NewClient[InspectImageRequest, InspectImageResponse](
+			httpClient,
+			baseURL+DriftdeskServiceInspectImageProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("InspectImage")),
 			connect.WithClientOptions(opts...),
 		),
 		listImages: connect.NewClient[ListImagesRequest, ListImagesResponse](
@@ -819,6 +830,7 @@ type driftdeskServiceClient struct {
 	listLayers        *connect.Client[ListLayersRequest, ListLayersResponse]
 	importImage       *connect.Client[ImportImageRequest, ImportImageResponse]
 	stackImage        *connect.Client[StackImageRequest, StackImageResponse]
+	inspectImage      *connect.Client[InspectImageRequest, InspectImageResponse]
 	listImages        *connect.Client[ListImagesRequest, ListImagesResponse]
 	pushImage         *connect.Client[PushImageRequest, PushImageResponse]
 	removeImage       *connect.Client[RemoveImageRequest, RemoveImageResponse]
@@ -987,6 +999,15 @@ func (c *driftdeskServiceClient) ImportImage(ctx context.Context) (*connect.Clie
 // StackImage calls driftdesk.v1.DriftdeskService.StackImage.
 func (c *driftdeskServiceClient) StackImage(ctx context.Context, req *StackImageRequest) (*StackImageResponse, error) {
 	response, err := c.stackImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// InspectImage calls driftdesk.v1.DriftdeskService.InspectImage.
+func (c *driftdeskServiceClient) InspectImage(ctx context.Context, req *InspectImageRequest) (*InspectImageResponse, error) {
+	response, err := c.inspectImage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1497,6 +1518,8 @@ type DriftdeskServiceHandler interface {
 	ImportImage(context.Context, *connect.ClientStream[ImportImageRequest]) (*ImportImageResponse, error)
 	// Names a list of existing layers at one site.
 	StackImage(context.Context, *StackImageRequest) (*StackImageResponse, error)
+	// Says what the disk that some layers make begins with. The node fetches any that it lacks.
+	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
 	ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error)
 	// Names an image at other sites, whose nodes then fetch its layers in idle link time.
 	PushImage(context.Context, *PushImageRequest) (*PushImageResponse, error)
@@ -1695,6 +1718,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceStackImageProcedure,
 		svc.StackImage,
 		connect.WithSchema(driftdeskServiceMethods.ByName("StackImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceInspectImageHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceInspectImageProcedure,
+		svc.InspectImage,
+		connect.WithSchema(driftdeskServiceMethods.ByName("InspectImage")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceListImagesHandler := connect.NewUnaryHandlerSimple(
@@ -2051,6 +2080,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceImportImageHandler.ServeHTTP(w, r)
 		case DriftdeskServiceStackImageProcedure:
 			driftdeskServiceStackImageHandler.ServeHTTP(w, r)
+		case DriftdeskServiceInspectImageProcedure:
+			driftdeskServiceInspectImageHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListImagesProcedure:
 			driftdeskServiceListImagesHandler.ServeHTTP(w, r)
 		case DriftdeskServicePushImageProcedure:
@@ -2222,6 +2253,10 @@ func (UnimplementedDriftdeskServiceHandler) ImportImage(context.Context, *connec
 
 func (UnimplementedDriftdeskServiceHandler) StackImage(context.Context, *StackImageRequest) (*StackImageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.StackImage is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.InspectImage is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error) {

@@ -6710,6 +6710,114 @@ func (x *StackImageResponse) GetImage() *Image {
 	return nil
 }
 
+type InspectImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means the site of the node that takes the call.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// As in Image.
+	Layers        []string `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectImageRequest) Reset() {
+	*x = InspectImageRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectImageRequest) ProtoMessage() {}
+
+func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectImageRequest.ProtoReflect.Descriptor instead.
+func (*InspectImageRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *InspectImageRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *InspectImageRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+type InspectImageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "a GPT" or "an ext4 file system". Empty if nothing is recognized.
+	Content string `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// It is meant for a PC to boot.
+	Bootable      bool `protobuf:"varint,2,opt,name=bootable,proto3" json:"bootable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectImageResponse) Reset() {
+	*x = InspectImageResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectImageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectImageResponse) ProtoMessage() {}
+
+func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectImageResponse.ProtoReflect.Descriptor instead.
+func (*InspectImageResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *InspectImageResponse) GetContent() string {
+	if x != nil {
+		return x.Content
+	}
+	return ""
+}
+
+func (x *InspectImageResponse) GetBootable() bool {
+	if x != nil {
+		return x.Bootable
+	}
+	return false
+}
+
 type PushImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6724,7 +6832,7 @@ type PushImageRequest struct {
 
 func (x *PushImageRequest) Reset() {
 	*x = PushImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6736,7 +6844,7 @@ func (x *PushImageRequest) String() string {
 func (*PushImageRequest) ProtoMessage() {}
 
 func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6749,7 +6857,7 @@ func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageRequest.ProtoReflect.Descriptor instead.
 func (*PushImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *PushImageRequest) GetName() string {
@@ -6791,7 +6899,7 @@ type PushImageResponse struct {
 
 func (x *PushImageResponse) Reset() {
 	*x = PushImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6803,7 +6911,7 @@ func (x *PushImageResponse) String() string {
 func (*PushImageResponse) ProtoMessage() {}
 
 func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6816,7 +6924,7 @@ func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageResponse.ProtoReflect.Descriptor instead.
 func (*PushImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PushImageResponse) GetImages() []*Image {
@@ -6847,7 +6955,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6859,7 +6967,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6872,7 +6980,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RemoveImageRequest) GetName() string {
@@ -6914,7 +7022,7 @@ type RemoveImageResponse struct {
 
 func (x *RemoveImageResponse) Reset() {
 	*x = RemoveImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6926,7 +7034,7 @@ func (x *RemoveImageResponse) String() string {
 func (*RemoveImageResponse) ProtoMessage() {}
 
 func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6939,7 +7047,7 @@ func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageResponse.ProtoReflect.Descriptor instead.
 func (*RemoveImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RemoveImageResponse) GetImages() []*Image {
@@ -6968,7 +7076,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6980,7 +7088,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6993,7 +7101,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FindImageRequest) GetName() string {
@@ -7029,7 +7137,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7041,7 +7149,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7054,7 +7162,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FindImageResponse) GetImage() *Image {
@@ -7085,7 +7193,7 @@ type RecordImageRequest struct {
 
 func (x *RecordImageRequest) Reset() {
 	*x = RecordImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7205,7 @@ func (x *RecordImageRequest) String() string {
 func (*RecordImageRequest) ProtoMessage() {}
 
 func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7218,7 @@ func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageRequest.ProtoReflect.Descriptor instead.
 func (*RecordImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RecordImageRequest) GetImage() *Image {
@@ -7149,7 +7257,7 @@ type RecordImageResponse struct {
 
 func (x *RecordImageResponse) Reset() {
 	*x = RecordImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7161,7 +7269,7 @@ func (x *RecordImageResponse) String() string {
 func (*RecordImageResponse) ProtoMessage() {}
 
 func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7174,7 +7282,7 @@ func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageResponse.ProtoReflect.Descriptor instead.
 func (*RecordImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
 }
 
 type LayerCheck struct {
@@ -7191,7 +7299,7 @@ type LayerCheck struct {
 
 func (x *LayerCheck) Reset() {
 	*x = LayerCheck{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7203,7 +7311,7 @@ func (x *LayerCheck) String() string {
 func (*LayerCheck) ProtoMessage() {}
 
 func (x *LayerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7216,7 +7324,7 @@ func (x *LayerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerCheck.ProtoReflect.Descriptor instead.
 func (*LayerCheck) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *LayerCheck) GetNode() string {
@@ -7266,7 +7374,7 @@ type VerifyImageRequest struct {
 
 func (x *VerifyImageRequest) Reset() {
 	*x = VerifyImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7278,7 +7386,7 @@ func (x *VerifyImageRequest) String() string {
 func (*VerifyImageRequest) ProtoMessage() {}
 
 func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7291,7 +7399,7 @@ func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageRequest.ProtoReflect.Descriptor instead.
 func (*VerifyImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *VerifyImageRequest) GetName() string {
@@ -7321,7 +7429,7 @@ type VerifyImageResponse struct {
 
 func (x *VerifyImageResponse) Reset() {
 	*x = VerifyImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7333,7 +7441,7 @@ func (x *VerifyImageResponse) String() string {
 func (*VerifyImageResponse) ProtoMessage() {}
 
 func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7346,7 +7454,7 @@ func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageResponse.ProtoReflect.Descriptor instead.
 func (*VerifyImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *VerifyImageResponse) GetChecks() []*LayerCheck {
@@ -7380,7 +7488,7 @@ type VerifyLayersRequest struct {
 
 func (x *VerifyLayersRequest) Reset() {
 	*x = VerifyLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7392,7 +7500,7 @@ func (x *VerifyLayersRequest) String() string {
 func (*VerifyLayersRequest) ProtoMessage() {}
 
 func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7405,7 +7513,7 @@ func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersRequest.ProtoReflect.Descriptor instead.
 func (*VerifyLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *VerifyLayersRequest) GetLayers() []string {
@@ -7424,7 +7532,7 @@ type VerifyLayersResponse struct {
 
 func (x *VerifyLayersResponse) Reset() {
 	*x = VerifyLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7436,7 +7544,7 @@ func (x *VerifyLayersResponse) String() string {
 func (*VerifyLayersResponse) ProtoMessage() {}
 
 func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7449,7 +7557,7 @@ func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersResponse.ProtoReflect.Descriptor instead.
 func (*VerifyLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *VerifyLayersResponse) GetChecks() []*LayerCheck {
@@ -7469,7 +7577,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7481,7 +7589,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7494,7 +7602,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListImagesRequest) GetSite() string {
@@ -7514,7 +7622,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7526,7 +7634,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7539,7 +7647,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7566,9 +7674,9 @@ type CreateDesktopRequest struct {
 	Image string `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
 	// Zero means 256 MiB.
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	// Empty means "standin".
+	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that writes over no file system.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// For the stand-in, its workload as a TOML profile.
+	// In TOML: a virtual machine's cpus and ssh_keys, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -7583,7 +7691,7 @@ type CreateDesktopRequest struct {
 
 func (x *CreateDesktopRequest) Reset() {
 	*x = CreateDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7595,7 +7703,7 @@ func (x *CreateDesktopRequest) String() string {
 func (*CreateDesktopRequest) ProtoMessage() {}
 
 func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7608,7 +7716,7 @@ func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopRequest.ProtoReflect.Descriptor instead.
 func (*CreateDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *CreateDesktopRequest) GetRequestId() string {
@@ -7689,15 +7797,17 @@ func (x *CreateDesktopRequest) GetSeen() string {
 }
 
 type CreateDesktopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// What the caller may not expect of the guest that was chosen for them.
+	Notice        string `protobuf:"bytes,2,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateDesktopResponse) Reset() {
 	*x = CreateDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7819,7 @@ func (x *CreateDesktopResponse) String() string {
 func (*CreateDesktopResponse) ProtoMessage() {}
 
 func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7832,7 @@ func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopResponse.ProtoReflect.Descriptor instead.
 func (*CreateDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CreateDesktopResponse) GetDesktop() *Desktop {
@@ -7730,6 +7840,13 @@ func (x *CreateDesktopResponse) GetDesktop() *Desktop {
 		return x.Desktop
 	}
 	return nil
+}
+
+func (x *CreateDesktopResponse) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
 }
 
 type ListDesktopsRequest struct {
@@ -7752,7 +7869,7 @@ type ListDesktopsRequest struct {
 
 func (x *ListDesktopsRequest) Reset() {
 	*x = ListDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7764,7 +7881,7 @@ func (x *ListDesktopsRequest) String() string {
 func (*ListDesktopsRequest) ProtoMessage() {}
 
 func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7777,7 +7894,7 @@ func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListDesktopsRequest) GetSite() string {
@@ -7832,7 +7949,7 @@ type ListDesktopsResponse struct {
 
 func (x *ListDesktopsResponse) Reset() {
 	*x = ListDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7844,7 +7961,7 @@ func (x *ListDesktopsResponse) String() string {
 func (*ListDesktopsResponse) ProtoMessage() {}
 
 func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7857,7 +7974,7 @@ func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
@@ -7885,7 +8002,7 @@ type GetDesktopRequest struct {
 
 func (x *GetDesktopRequest) Reset() {
 	*x = GetDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7897,7 +8014,7 @@ func (x *GetDesktopRequest) String() string {
 func (*GetDesktopRequest) ProtoMessage() {}
 
 func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7910,7 +8027,7 @@ func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopRequest.ProtoReflect.Descriptor instead.
 func (*GetDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetDesktopRequest) GetName() string {
@@ -7938,7 +8055,7 @@ type GetDesktopResponse struct {
 
 func (x *GetDesktopResponse) Reset() {
 	*x = GetDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7950,7 +8067,7 @@ func (x *GetDesktopResponse) String() string {
 func (*GetDesktopResponse) ProtoMessage() {}
 
 func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7963,7 +8080,7 @@ func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopResponse.ProtoReflect.Descriptor instead.
 func (*GetDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *GetDesktopResponse) GetDesktop() *Desktop {
@@ -7990,7 +8107,7 @@ type StartDesktopRequest struct {
 
 func (x *StartDesktopRequest) Reset() {
 	*x = StartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8002,7 +8119,7 @@ func (x *StartDesktopRequest) String() string {
 func (*StartDesktopRequest) ProtoMessage() {}
 
 func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8015,7 +8132,7 @@ func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *StartDesktopRequest) GetName() string {
@@ -8041,7 +8158,7 @@ type StartDesktopResponse struct {
 
 func (x *StartDesktopResponse) Reset() {
 	*x = StartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8053,7 +8170,7 @@ func (x *StartDesktopResponse) String() string {
 func (*StartDesktopResponse) ProtoMessage() {}
 
 func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8066,7 +8183,7 @@ func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *StartDesktopResponse) GetDesktop() *Desktop {
@@ -8090,7 +8207,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8102,7 +8219,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8115,7 +8232,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -8155,7 +8272,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8167,7 +8284,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8180,7 +8297,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -8206,7 +8323,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8218,7 +8335,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8231,7 +8348,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -8278,7 +8395,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8290,7 +8407,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8303,7 +8420,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -8326,7 +8443,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8338,7 +8455,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8351,7 +8468,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -8387,7 +8504,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8399,7 +8516,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8412,7 +8529,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -8439,7 +8556,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8451,7 +8568,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8464,7 +8581,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -8490,7 +8607,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8502,7 +8619,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8515,7 +8632,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -8535,7 +8652,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8547,7 +8664,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8560,7 +8677,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -8587,7 +8704,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8599,7 +8716,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8612,7 +8729,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -8632,7 +8749,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8644,7 +8761,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8657,7 +8774,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -8678,7 +8795,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8690,7 +8807,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8703,7 +8820,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -8742,7 +8859,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8754,7 +8871,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8767,7 +8884,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -8820,7 +8937,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8832,7 +8949,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8845,7 +8962,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -8861,7 +8978,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8873,7 +8990,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8886,7 +9003,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -8919,7 +9036,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8931,7 +9048,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8944,7 +9061,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 // A detail of the error with which a late order is refused.
@@ -8958,7 +9075,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8970,7 +9087,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8983,7 +9100,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -9010,7 +9127,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9022,7 +9139,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9035,7 +9152,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -9154,7 +9271,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9166,7 +9283,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9179,7 +9296,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -9198,7 +9315,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9210,7 +9327,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9223,7 +9340,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -9245,7 +9362,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9257,7 +9374,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9270,7 +9387,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -9307,7 +9424,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9319,7 +9436,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9332,7 +9449,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -9365,7 +9482,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9377,7 +9494,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9390,7 +9507,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -9416,7 +9533,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9428,7 +9545,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9441,7 +9558,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -9488,7 +9605,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9500,7 +9617,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9513,7 +9630,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -9534,7 +9651,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9546,7 +9663,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9559,7 +9676,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -9585,7 +9702,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9597,7 +9714,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9610,7 +9727,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -9633,7 +9750,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9645,7 +9762,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9658,7 +9775,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -9694,7 +9811,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9706,7 +9823,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9719,7 +9836,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -9748,7 +9865,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9760,7 +9877,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9773,7 +9890,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -9806,7 +9923,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9818,7 +9935,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9831,7 +9948,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -9855,7 +9972,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9867,7 +9984,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9880,7 +9997,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -9919,7 +10036,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9931,7 +10048,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9944,7 +10061,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 // A field that is not set stays as it is.
@@ -9962,7 +10079,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9974,7 +10091,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9987,7 +10104,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -10028,7 +10145,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10040,7 +10157,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10053,7 +10170,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -10081,7 +10198,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10093,7 +10210,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10106,7 +10223,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -10156,7 +10273,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10168,7 +10285,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10181,7 +10298,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -10313,7 +10430,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10325,7 +10442,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10338,7 +10455,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *Drain) GetTarget() string {
@@ -10461,7 +10578,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10473,7 +10590,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10486,7 +10603,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -10526,7 +10643,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10538,7 +10655,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10551,7 +10668,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -10572,7 +10689,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10584,7 +10701,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10597,7 +10714,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -10622,7 +10739,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10634,7 +10751,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10647,7 +10764,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 type ListDrainsRequest struct {
@@ -10662,7 +10779,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10674,7 +10791,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10687,7 +10804,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -10716,7 +10833,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10728,7 +10845,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10741,7 +10858,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -10780,7 +10897,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10792,7 +10909,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10805,7 +10922,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -10847,7 +10964,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10859,7 +10976,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10872,7 +10989,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -10905,7 +11022,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10917,7 +11034,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10930,7 +11047,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -10983,7 +11100,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10995,7 +11112,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11008,7 +11125,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 type AssignDesktopRequest struct {
@@ -11023,7 +11140,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11035,7 +11152,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11048,7 +11165,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -11081,7 +11198,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11093,7 +11210,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11106,7 +11223,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -11129,7 +11246,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11141,7 +11258,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11154,7 +11271,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -11194,7 +11311,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11206,7 +11323,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11219,7 +11336,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -11245,7 +11362,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11257,7 +11374,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11270,7 +11387,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -11321,7 +11438,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11333,7 +11450,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11346,7 +11463,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -11380,7 +11497,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11392,7 +11509,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11405,7 +11522,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -11425,7 +11542,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11437,7 +11554,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11450,7 +11567,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -11479,7 +11596,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11491,7 +11608,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11504,7 +11621,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -11539,7 +11656,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11551,7 +11668,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11564,7 +11681,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -11599,7 +11716,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11611,7 +11728,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11624,7 +11741,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -11688,7 +11805,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11700,7 +11817,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11713,7 +11830,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -11739,7 +11856,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11751,7 +11868,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11764,7 +11881,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -11783,7 +11900,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11795,7 +11912,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11808,7 +11925,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -11832,7 +11949,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11844,7 +11961,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11857,7 +11974,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *Gateway) GetNode() string {
@@ -11897,7 +12014,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11909,7 +12026,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11922,7 +12039,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -11967,7 +12084,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11979,7 +12096,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11992,7 +12109,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -12049,7 +12166,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12061,7 +12178,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12074,7 +12191,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -12168,7 +12285,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12180,7 +12297,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12193,7 +12310,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -12261,7 +12378,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12273,7 +12390,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12286,7 +12403,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -12305,7 +12422,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12317,7 +12434,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12330,7 +12447,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -12350,7 +12467,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12362,7 +12479,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12375,7 +12492,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -12398,7 +12515,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12410,7 +12527,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12423,7 +12540,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -12461,7 +12578,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12473,7 +12590,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12486,7 +12603,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -12520,7 +12637,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12532,7 +12649,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12545,7 +12662,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -12566,7 +12683,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12578,7 +12695,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12591,7 +12708,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -12618,7 +12735,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12630,7 +12747,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12643,7 +12760,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -12668,7 +12785,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12680,7 +12797,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12693,7 +12810,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 // What one site knows of a name.
@@ -12713,7 +12830,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12725,7 +12842,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12738,7 +12855,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -12789,7 +12906,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12801,7 +12918,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12814,7 +12931,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -12847,7 +12964,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12859,7 +12976,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12872,7 +12989,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -12898,7 +13015,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12910,7 +13027,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12923,7 +13040,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -12965,7 +13082,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12977,7 +13094,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12990,7 +13107,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -13018,7 +13135,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13030,7 +13147,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13073,7 +13190,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13085,7 +13202,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13142,7 +13259,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13154,7 +13271,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13210,7 +13327,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13222,7 +13339,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13267,7 +13384,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13279,7 +13396,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13292,7 +13409,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -13346,7 +13463,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13358,7 +13475,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13371,7 +13488,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -13419,7 +13536,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13431,7 +13548,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13444,7 +13561,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -13474,7 +13591,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13486,7 +13603,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13499,7 +13616,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -14102,7 +14219,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"?\n" +
 	"\x12StackImageResponse\x12)\n" +
-	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"m\n" +
+	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"A\n" +
+	"\x13InspectImageRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\"L\n" +
+	"\x14InspectImageResponse\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\tR\acontent\x12\x1a\n" +
+	"\bbootable\x18\x02 \x01(\bR\bbootable\"m\n" +
 	"\x10PushImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_site\x18\x02 \x01(\tR\bfromSite\x12\x14\n" +
@@ -14169,9 +14292,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04user\x18\b \x01(\tR\x04user\x12#\n" +
 	"\rprivate_image\x18\t \x01(\bR\fprivateImage\x12#\n" +
 	"\rnames_checked\x182 \x01(\bR\fnamesChecked\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"`\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xae\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xae\x01\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -14601,7 +14725,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xaa-\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\x81.\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -14621,7 +14745,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"ListLayers\x12\x1f.driftdesk.v1.ListLayersRequest\x1a .driftdesk.v1.ListLayersResponse\x12T\n" +
 	"\vImportImage\x12 .driftdesk.v1.ImportImageRequest\x1a!.driftdesk.v1.ImportImageResponse(\x01\x12O\n" +
 	"\n" +
-	"StackImage\x12\x1f.driftdesk.v1.StackImageRequest\x1a .driftdesk.v1.StackImageResponse\x12O\n" +
+	"StackImage\x12\x1f.driftdesk.v1.StackImageRequest\x1a .driftdesk.v1.StackImageResponse\x12U\n" +
+	"\fInspectImage\x12!.driftdesk.v1.InspectImageRequest\x1a\".driftdesk.v1.InspectImageResponse\x12O\n" +
 	"\n" +
 	"ListImages\x12\x1f.driftdesk.v1.ListImagesRequest\x1a .driftdesk.v1.ListImagesResponse\x12L\n" +
 	"\tPushImage\x12\x1e.driftdesk.v1.PushImageRequest\x1a\x1f.driftdesk.v1.PushImageResponse\x12R\n" +
@@ -14704,7 +14829,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 192)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 194)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -14790,137 +14915,139 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*ImportImageResponse)(nil),        // 81: driftdesk.v1.ImportImageResponse
 	(*StackImageRequest)(nil),          // 82: driftdesk.v1.StackImageRequest
 	(*StackImageResponse)(nil),         // 83: driftdesk.v1.StackImageResponse
-	(*PushImageRequest)(nil),           // 84: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 85: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 86: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 87: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 88: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 89: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 90: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 91: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 92: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 93: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 94: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 95: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 96: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 97: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 98: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 99: driftdesk.v1.CreateDesktopRequest
-	(*CreateDesktopResponse)(nil),      // 100: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 101: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 102: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 103: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 104: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 105: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 106: driftdesk.v1.StartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 107: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 108: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 109: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 110: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 111: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 112: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 113: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 114: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 115: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 116: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 117: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 118: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 119: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 120: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 121: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 122: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 123: driftdesk.v1.Overtaken
-	(*GetRevisionRequest)(nil),         // 124: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 125: driftdesk.v1.GetRevisionResponse
-	(*ExportDiskRequest)(nil),          // 126: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 127: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 128: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 129: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 130: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 131: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 132: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 133: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 134: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 135: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 136: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 137: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 138: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 139: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 140: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 141: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 142: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 143: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 144: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 145: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 146: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 147: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 148: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 149: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 150: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 151: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 152: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 153: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 154: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 155: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 156: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 157: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 158: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 159: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 160: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 161: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 162: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 163: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 164: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 165: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 166: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 167: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 168: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 169: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 170: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 171: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 172: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 173: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 174: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 175: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 176: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 177: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 178: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 179: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 180: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 181: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 182: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 183: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 184: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 185: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 186: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 187: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 188: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 189: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 190: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 191: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 192: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 193: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 194: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 195: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 196: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 197: driftdesk.v1.Readiness.Reason
-	(*Recoveries_Recovery)(nil),        // 198: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 199: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 200: google.protobuf.Duration
+	(*InspectImageRequest)(nil),        // 84: driftdesk.v1.InspectImageRequest
+	(*InspectImageResponse)(nil),       // 85: driftdesk.v1.InspectImageResponse
+	(*PushImageRequest)(nil),           // 86: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 87: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 88: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 89: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 90: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 91: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 92: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 93: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 94: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 95: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 96: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 97: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 98: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 99: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 100: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 101: driftdesk.v1.CreateDesktopRequest
+	(*CreateDesktopResponse)(nil),      // 102: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 103: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 104: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 105: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 106: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 107: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 108: driftdesk.v1.StartDesktopResponse
+	(*StopDesktopRequest)(nil),         // 109: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 110: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 111: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 112: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 113: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 114: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 115: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 116: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 117: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 118: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 119: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 120: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 121: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 122: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 123: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 124: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 125: driftdesk.v1.Overtaken
+	(*GetRevisionRequest)(nil),         // 126: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 127: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 128: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 129: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 130: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 131: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 132: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 133: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 134: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 135: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 136: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 137: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 138: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 139: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 140: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 141: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 142: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 143: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 144: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 145: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 146: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 147: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 148: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 149: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 150: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 151: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 152: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 153: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 154: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 155: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 156: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 157: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 158: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 159: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 160: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 161: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 162: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 163: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 164: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 165: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 166: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 167: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 168: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 169: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 170: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 171: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 172: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 173: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 174: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 175: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 176: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 177: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 178: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 179: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 180: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 181: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 182: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 183: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 184: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 185: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 186: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 187: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 188: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 189: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 190: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 191: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 192: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 193: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 194: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 195: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 196: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 197: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 198: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 199: driftdesk.v1.Readiness.Reason
+	(*Recoveries_Recovery)(nil),        // 200: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 201: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 202: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	199, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	201, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	200, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	199, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	202, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	201, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	199, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	199, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	199, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	201, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	201, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	201, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -14929,106 +15056,106 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	200, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	200, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	202, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	202, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	199, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	199, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	199, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	199, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	201, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	201, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	201, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	201, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 27: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	199, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	199, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	199, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	200, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	201, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	201, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	201, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	202, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
 	3,   // 32: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	199, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	199, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	200, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	200, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	201, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	201, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	202, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	202, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	74,  // 37: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	74,  // 38: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	200, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	202, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	36,  // 40: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	33,  // 41: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	200, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	202, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	35,  // 43: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 44: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	200, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	200, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	200, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	200, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	202, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	202, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	202, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	202, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 49: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	39,  // 50: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 51: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	34,  // 52: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	188, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	190, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	38,  // 54: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 55: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	44,  // 56: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 57: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	34,  // 58: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	29,  // 59: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	199, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	199, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	201, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	34,  // 62: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	47,  // 63: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	199, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	200, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	201, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	202, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	48,  // 66: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	48,  // 67: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	200, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	199, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	199, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	199, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	199, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	200, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	202, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	201, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	201, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	201, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	202, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	51,  // 74: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	53,  // 75: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	34,  // 76: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	199, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	200, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	201, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	202, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	52,  // 79: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	52,  // 80: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	35,  // 81: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	200, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	200, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	200, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	202, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	202, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	202, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	51,  // 85: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	48,  // 86: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	199, // 87: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	200, // 88: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	201, // 87: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	202, // 88: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	57,  // 89: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	58,  // 90: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	56,  // 91: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	200, // 92: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	189, // 93: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	200, // 94: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	190, // 95: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	202, // 92: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	191, // 93: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	202, // 94: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	192, // 95: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	50,  // 96: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	61,  // 97: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	34,  // 98: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	62,  // 99: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	62,  // 100: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	199, // 101: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	201, // 101: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	66,  // 102: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	65,  // 103: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	199, // 104: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	199, // 105: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	201, // 104: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	201, // 105: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	69,  // 106: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	70,  // 107: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	71,  // 108: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	191, // 109: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	192, // 110: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	199, // 111: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	200, // 112: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	200, // 113: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	199, // 114: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	199, // 115: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	193, // 109: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	194, // 110: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	201, // 111: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	202, // 112: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	202, // 113: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	201, // 114: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 115: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	75,  // 116: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 117: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	193, // 118: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	194, // 119: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	195, // 118: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	196, // 119: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 120: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 121: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 122: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -15037,66 +15164,66 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	27,  // 125: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
 	27,  // 126: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
 	6,   // 127: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	92,  // 128: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	94,  // 128: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
 	27,  // 129: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	92,  // 130: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	94,  // 130: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
 	27,  // 131: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
 	28,  // 132: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 133: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	28,  // 134: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 135: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	200, // 136: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	202, // 136: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 137: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 138: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	200, // 139: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	202, // 139: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	29,  // 140: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	30,  // 141: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 142: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	30,  // 143: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 144: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	30,  // 145: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	200, // 146: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	200, // 147: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	195, // 148: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	196, // 149: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	202, // 146: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	202, // 147: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	197, // 148: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	198, // 149: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	34,  // 150: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 151: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 152: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	200, // 153: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	200, // 154: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	200, // 155: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	199, // 156: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	144, // 157: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	144, // 158: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	199, // 159: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	202, // 153: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	202, // 154: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	202, // 155: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	201, // 156: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	146, // 157: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	146, // 158: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	201, // 159: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	28,  // 160: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 161: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 162: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
 	32,  // 163: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	32,  // 164: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	199, // 165: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	200, // 166: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	201, // 165: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	202, // 166: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
 	28,  // 167: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	200, // 168: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	169, // 169: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	172, // 170: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	173, // 171: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	199, // 172: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	173, // 173: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	172, // 174: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	172, // 175: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	202, // 168: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	171, // 169: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	174, // 170: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	175, // 171: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	201, // 172: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	175, // 173: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	174, // 174: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	174, // 175: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
 	28,  // 176: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	198, // 177: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	183, // 178: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	172, // 179: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	183, // 180: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	200, // 177: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	185, // 178: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	174, // 179: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	185, // 180: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
 	27,  // 181: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
 	66,  // 182: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	197, // 183: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	172, // 184: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	199, // 183: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	174, // 184: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
 	28,  // 185: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
 	78,  // 186: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	124, // 187: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	126, // 187: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
 	76,  // 188: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
 	37,  // 189: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
 	40,  // 190: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
@@ -15109,132 +15236,134 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	72,  // 197: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
 	80,  // 198: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
 	82,  // 199: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	97,  // 200: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	84,  // 201: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	86,  // 202: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	93,  // 203: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	88,  // 204: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	90,  // 205: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	95,  // 206: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	99,  // 207: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	101, // 208: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	103, // 209: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	105, // 210: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	107, // 211: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	109, // 212: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	111, // 213: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	113, // 214: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	115, // 215: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	117, // 216: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	119, // 217: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	126, // 218: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	128, // 219: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	130, // 220: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	132, // 221: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	134, // 222: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	136, // 223: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	138, // 224: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	140, // 225: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	142, // 226: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	145, // 227: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	147, // 228: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	149, // 229: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	151, // 230: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	153, // 231: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	155, // 232: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	157, // 233: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	159, // 234: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	161, // 235: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	163, // 236: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	165, // 237: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	167, // 238: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 239: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 240: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 241: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 242: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 243: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 244: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 245: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 246: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	170, // 247: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	184, // 248: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	174, // 249: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	181, // 250: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	176, // 251: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	178, // 252: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	186, // 253: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 254: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 255: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	125, // 256: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 257: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 258: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 259: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 260: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 261: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 262: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 263: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 264: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 265: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 266: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 267: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 268: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	98,  // 269: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	85,  // 270: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	87,  // 271: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	94,  // 272: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	89,  // 273: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	91,  // 274: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	96,  // 275: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	100, // 276: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	102, // 277: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	104, // 278: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	106, // 279: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	108, // 280: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	110, // 281: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	112, // 282: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	114, // 283: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	116, // 284: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	118, // 285: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	120, // 286: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	127, // 287: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	129, // 288: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	131, // 289: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	133, // 290: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	135, // 291: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	137, // 292: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	139, // 293: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	141, // 294: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	143, // 295: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	146, // 296: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	148, // 297: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	150, // 298: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	152, // 299: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	154, // 300: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	156, // 301: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	158, // 302: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	160, // 303: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	162, // 304: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	164, // 305: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	166, // 306: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	168, // 307: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 308: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 309: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 310: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 311: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 312: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 313: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 314: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 315: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	171, // 316: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	185, // 317: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	175, // 318: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	182, // 319: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	177, // 320: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	179, // 321: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	187, // 322: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	60,  // 323: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	255, // [255:324] is the sub-list for method output_type
-	186, // [186:255] is the sub-list for method input_type
+	84,  // 200: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 201: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 202: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 203: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 204: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 205: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 206: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 207: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 208: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 209: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	105, // 210: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	107, // 211: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	109, // 212: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	111, // 213: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	113, // 214: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	115, // 215: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	117, // 216: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	119, // 217: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	121, // 218: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	128, // 219: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	130, // 220: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	132, // 221: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	134, // 222: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	136, // 223: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	138, // 224: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	140, // 225: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	142, // 226: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	144, // 227: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	147, // 228: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	149, // 229: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	151, // 230: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	153, // 231: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	155, // 232: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	157, // 233: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	159, // 234: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	161, // 235: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	163, // 236: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	165, // 237: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	167, // 238: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	169, // 239: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 240: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 241: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 242: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 243: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 244: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 245: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 246: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 247: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	172, // 248: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	186, // 249: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	176, // 250: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	183, // 251: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	178, // 252: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	180, // 253: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	188, // 254: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 255: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 256: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	127, // 257: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 258: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 259: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 260: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 261: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 262: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 263: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 264: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 265: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 266: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 267: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 268: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 269: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 270: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 271: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 272: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 273: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 274: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 275: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 276: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 277: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	102, // 278: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 279: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	106, // 280: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	108, // 281: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	110, // 282: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	112, // 283: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	114, // 284: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	116, // 285: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	118, // 286: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	120, // 287: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	122, // 288: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	129, // 289: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	131, // 290: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	133, // 291: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	135, // 292: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	137, // 293: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	139, // 294: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	141, // 295: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	143, // 296: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	145, // 297: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	148, // 298: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	150, // 299: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	152, // 300: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	154, // 301: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	156, // 302: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	158, // 303: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	160, // 304: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	162, // 305: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	164, // 306: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	166, // 307: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	168, // 308: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	170, // 309: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 310: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 311: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 312: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 313: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 314: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 315: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 316: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 317: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	173, // 318: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	187, // 319: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	177, // 320: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	184, // 321: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	179, // 322: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	181, // 323: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	189, // 324: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	60,  // 325: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	256, // [256:326] is the sub-list for method output_type
+	186, // [186:256] is the sub-list for method input_type
 	186, // [186:186] is the sub-list for extension type_name
 	186, // [186:186] is the sub-list for extension extendee
 	0,   // [0:186] is the sub-list for field type_name
@@ -15252,7 +15381,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[117].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -15260,15 +15389,15 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[131].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[133].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[135].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   192,
+			NumMessages:   194,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
+)
+
+func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest) (*apiv1.InspectImageResponse, error) {
+	layers, err := parseLayers(q.GetLayers())
+	if err != nil {
+		return nil, err
+	}
+	site, err := s.chooseSite(q.GetSite())
+	if err != nil {
+		return nil, err
+	}
+	if site != s.self.Site() {
+		return atSite(ctx, s, site, noHedge, peer.InspectImage, q)
+	}
+	content, err := s.inspect(ctx, layers)
+	return &apiv1.InspectImageResponse{Content: content.Name, Bootable: content.Bootable}, err
+}
+
+// inspect reads the layers themselves, so it makes no difference which release has imported them.
+func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
+	defer s.Depot.Hold(layers...)()
+	head := make([]byte, choice.HeadBytes)
+	if disk, err := s.Depot.Open(layers); err == nil && disk.Read(0, head) == nil {
+		return choice.Inspect(head), nil
+	}
+	disk, err := s.Depot.Image(ctx, layers) // which fetches or mends them
+	if err == nil {
+		err = disk.Read(0, head)
+	}
+	if err != nil {
+		return choice.Content{}, passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+	}
+	return choice.Inspect(head), nil
+}

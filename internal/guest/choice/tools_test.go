@@ -1,0 +1,31 @@
+//go:build external
+
+package choice
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestWhatTheUsualToolsMakeIsRecognized(t *testing.T) {
+	for script, want := range map[string]Content{
+		"mkfs.ext2 -q d": {"an ext4 file system", false}, "mkfs.ext4 -q -b 4096 d": {"an ext4 file system", false},
+		"mkswap d": {"a swap area", false}, "mkfs.minix -2 d": {"a MINIX file system", false}, "mkfs.minix -3 d": {"a MINIX file system", false},
+		"mkdir f && mkfs.cramfs f d": {"a cramfs file system", false},
+		"mformat -i d -T 16384 ::":   {"a boot sector", true},
+	} {
+		sh := exec.CommandContext(t.Context(), "sh", "-c", "PATH=$PATH:/sbin; truncate -s 8M d && "+script)
+		sh.Dir = t.TempDir()
+		out, err := sh.CombinedOutput()
+		require.NoError(t, err, "%s: %s", script, strings.TrimSpace(string(out)))
+		disk, err := os.ReadFile(filepath.Join(sh.Dir, "d"))
+		require.NoError(t, err)
+		assert.Equal(t, want, Inspect(disk[:min(len(disk), HeadBytes)]), script)
+	}
+}

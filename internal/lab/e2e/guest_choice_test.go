@@ -1,0 +1,67 @@
+//go:build external
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+func TestADesktopGetsTheGuestThatItsDiskIsFor(t *testing.T) {
+	w := onLoopback(t)
+	// The boot sector only halts.
+	boots := bytes.Repeat([]byte("y\n"), 4<<20)
+	copy(boots, "\xfb\xf4\xeb\xfd")
+	copy(boots[510:], "\x55\xaa")
+	files := bytes.Repeat([]byte("XFSB"), 2<<20)
+	disks := map[string][]byte{"boots": boots, "files": files}
+	for name, content := range disks {
+		w.must("image", "import", w.write(name+".raw", content), "--name", name, "--site", "north", "--format", "raw")
+	}
+	busy := w.write("busy.toml", []byte("disk_write_kib_s = 500\n"))
+	north := func(args ...string) []string { return append(args, "--site", "north", "--memory", "96MiB") }
+	has := func(name, guest, disk string) {
+		t.Helper()
+		require.Equal(t, guest, w.desktop(name).show().GetGuest(), name)
+		if disk != "" {
+			w.must("desktop", "stop", name, "--force")
+			w.must("desktop", "export", name, filepath.Join(w.dir, name+".out"))
+			require.True(t, bytes.Equal(disks[disk], w.read(filepath.Join(w.dir, name+".out"))), "the disk of %s has been written over", name)
+		}
+	}
+
+	w.must(north("desktop", "create", "command", "--image", "boots", "--cpus", "1")...)
+	has("command", "qemu", "boots")
+	_, err := w.api.CreateDesktop(w.soon(), &apiv1.CreateDesktopRequest{Name: "call", Image: "boots", Site: "north", MemoryBytes: 96 << 20})
+	require.NoError(t, err)
+	has("call", "qemu", "boots")
+	w.must(north("desktop", "import", "imported", filepath.Join(w.dir, "boots.raw"))...)
+	has("imported", "qemu", "boots")
+	made, err := w.api.CreateDesktop(w.soon(), &apiv1.CreateDesktopRequest{Name: "bare", Image: "files", Site: "north", MemoryBytes: 96 << 20})
+	require.NoError(t, err)
+	require.Contains(t, made.GetNotice(), "leaves its disk alone")
+	has("bare", "standin", "files")
+
+	sheet := w.write("staff.csv", []byte("name,home,work,image,cpus\nvm,north,south,boots,1\ndata,north,south,files,\nplain,north,south,base,\n"))
+	require.Regexp(t, `(?s)vm .* qemu .*data .* standin .*plain .* standin `, w.must("desktop", "bulk-create", sheet, "--dry-run"))
+	w.must("desktop", "bulk-create", sheet, "--memory", "96MiB")
+	has("vm", "qemu", "boots")
+	has("data", "standin", "files")
+	has("plain", "standin", "")
+
+	for disk := range disks {
+		const advice = "would write over: to allow that, name the guest standin"
+		require.Contains(t, w.fails(refused, north("desktop", "create", "busy", "--image", disk, "--workload", busy)...), advice)
+		require.Contains(t, w.fails(refused, north("desktop", "import", "busy", filepath.Join(w.dir, disk+".raw"), "--format", "raw", "--workload", busy)...), advice)
+		name := fmt.Sprint("named-", disk)
+		w.must(north("desktop", "create", name, "--image", disk, "--guest", "standin")...)
+		w.eventually(func(c *assert.CollectT) { assert.NotZero(c, w.desktop(name).show().GetOverlayBytes()) })
+	}
+}
