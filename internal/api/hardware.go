@@ -63,7 +63,7 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 			most = max(most, n.Memory)
 		}
 	})
-	if err == nil && set.MemoryBytes > max(most-guest.Overhead(d.Spec.Guest, set.MemoryBytes), d.Spec.MemoryBytes) {
+	if err == nil && set.MemoryBytes > max(most-ledger.Overhead(d.Spec.Guest, set.MemoryBytes), d.Spec.MemoryBytes) {
 		err = errorf(connect.CodeResourceExhausted, "no node of site %s has over %s of memory for desktops and their emulators", s.self.Site(), show.Bytes(uint64(most)))
 	}
 	return set, err

@@ -98,7 +98,7 @@ func (s *server) measure(match func(*ledger.Desktop) bool) (all []*apiv1.Desktop
 	for _, v := range views {
 		usage := s.Usage(v.Name)
 		m := &apiv1.DesktopMeasures{
-			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, Routine: wire.Append(nil, v.Routine()),
+			Name: v.Name, User: v.User, Epoch: uint64(v.Epoch), Pinned: v.Pin != nil, Routine: wire.Append(nil, v.Travels()),
 			MemoryBytes: uint64(v.Spec.MemoryBytes), WholeBytes: uint64(overlays[v.Name] + v.Spec.MemoryBytes/encodedPart), HotBytes: uint64(leastReturn(v.Moves)),
 			ChurnBytesPerSecond: usage.Churn, StandbySites: texts(standbySites(v.Desktop, lost)), LackingBytes: map[string]uint64{},
 		}

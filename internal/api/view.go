@@ -32,7 +32,7 @@ func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
 
 // likelySites returns where the desktop is copied ahead to, unless it is being moved.
 func (v view) likelySites() (sites []cluster.Site) {
-	for _, p := range v.Routine().Prospects(time.Now(), v.scale, v.due) {
+	for _, p := range (*policy.Routine)(v.Travels()).Prospects(time.Now(), v.scale, v.due) {
 		sites = append(sites, p.Site)
 	}
 	return sites

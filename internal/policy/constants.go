@@ -35,9 +35,6 @@ const (
 
 // Where a desktop goes next, and when. These are counts and chances.
 const (
-	keptTrips = 32 // two weeks of commutes, with a few other trips
-	keptHints = 4
-
 	// A desktop is copied ahead to this many sites at most, besides hints and its commute, and to none less likely than leastChance.
 	mostLearned, leastChance = 2, 0.2
 

@@ -13,10 +13,12 @@ package policy
 import (
 	"cmp"
 	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 )
 
 // A DayTime is a span of the user's day. It becomes a time.Duration only through a Scale.
-type DayTime time.Duration
+type DayTime = travel.DayTime
 
 // Spans of the user's day.
 const (

@@ -7,61 +7,22 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 )
 
-// A Trip is a move between sites that arrived.
-type Trip struct {
-	_        struct{} `cbor:",toarray"`
-	From, To cluster.Site
-	Asked    time.Time
-	Took     time.Duration
-	Bytes    int64 // that the stay before it cost the link, with copying ahead
-}
+type (
+	// A Trip is a move between sites that arrived.
+	Trip = travel.Trip
 
-func (t *Trip) arrived() time.Time { return t.Asked.Add(t.Took) }
+	// A Hint says that a desktop will probably be asked to move to a site.
+	Hint = travel.Hint
 
-// WithTrip returns the trips that are worth keeping, if so many later ones are kept elsewhere. It does not change the given ones.
-func WithTrip(trips []Trip, t Trip, later int) []Trip {
-	return append(slices.Clone(trips[max(len(trips)+1+later-keptTrips, 0):]), t)
-}
+	// A Commute names the sites at which a desktop's user lives and works.
+	Commute = travel.Commute
 
-// A Hint says that a desktop will probably be asked to move to a site.
-type Hint struct {
-	Site    cluster.Site
-	Given   time.Time
-	Passing bool `cbor:",omitempty"` // its user is only coming closer to the site, and may pass it
-}
-
-// WithHint returns the latest few hints, one for each site. It does not change the given ones.
-// A site that its user passes never displaces one that an operator has announced.
-func WithHint(hints []Hint, h Hint) []Hint {
-	announced := func(old Hint) bool { return old.Site == h.Site && !old.Passing }
-	if h.Passing && slices.ContainsFunc(hints, announced) {
-		return hints
-	}
-	hints = append(slices.DeleteFunc(slices.Clone(hints), func(old Hint) bool { return old.Site == h.Site }), h)
-	if len(hints) > keptHints {
-		i := max(slices.IndexFunc(hints, func(h Hint) bool { return h.Passing }), 0)
-		hints = slices.Delete(hints, i, i+1)
-	}
-	return hints
-}
-
-// A Commute names the sites at which a desktop's user lives and works, which may be the same. Unlike a hint, it never runs out.
-type Commute struct {
-	Home, Work cluster.Site
-
-	// When the user usually leaves each, until trips have shown that: the time since midnight in UTC, from above zero to a Day. Zero if it is not known.
-	LeavesHome, LeavesWork DayTime `cbor:",omitempty"`
-}
-
-// A Routine is what is known of a desktop's comings and goings.
-type Routine struct {
-	Site    cluster.Site // where it is
-	Trips   []Trip       // oldest first
-	Hints   []Hint       // oldest first
-	Commute Commute
-}
+	// A Routine is what is known of a desktop's comings and goings.
+	Routine travel.Record
+)
 
 // A Prospect is a site to which a desktop may go next.
 type Prospect struct {
@@ -148,7 +109,7 @@ func (r *Routine) since() time.Time {
 	if len(r.Trips) == 0 {
 		return time.Time{}
 	}
-	return r.Trips[len(r.Trips)-1].arrived()
+	return r.Trips[len(r.Trips)-1].Arrived()
 }
 
 // vote shares out the chances. Each earlier trip out of this site votes for where it led, recent ones
@@ -236,7 +197,7 @@ func (r *Routine) usualStay() (bytes int64, length time.Duration) {
 	var stays int64
 	for i := 1; i < len(r.Trips); i++ {
 		if t := &r.Trips[i]; t.From == r.Site {
-			stays, bytes, length = stays+1, bytes+t.Bytes, length+t.Asked.Sub(r.Trips[i-1].arrived())
+			stays, bytes, length = stays+1, bytes+t.Bytes, length+t.Asked.Sub(r.Trips[i-1].Arrived())
 		}
 	}
 	return bytes / max(stays, 1), length / time.Duration(max(stays, 1))

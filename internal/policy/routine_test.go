@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 )
 
 const day = 24 * time.Hour
@@ -16,7 +17,7 @@ const day = 24 * time.Hour
 var monday = morning.Truncate(day)
 
 func (r *Routine) travel(to cluster.Site, at time.Time) {
-	r.Trips, r.Site = WithTrip(r.Trips, Trip{From: r.Site, To: to, Asked: at, Took: time.Minute, Bytes: 400 * mib}, 0), to
+	r.Trips, r.Site = travel.WithTrip(r.Trips, Trip{From: r.Site, To: to, Asked: at, Took: time.Minute, Bytes: 400 * mib}, 0), to
 }
 
 // commuted returns a user who works from 8 to 17 on weekdays and goes to a club on Saturdays at 10, from monday until a time.
@@ -118,7 +119,7 @@ func TestACommutesTimesServeUntilTripsHaveShownOthers(t *testing.T) {
 func TestAPassingHintIsWorthLittleAndEndsWhenItsUserHasSettled(t *testing.T) {
 	now := monday.Add(2*day + 8*time.Hour - time.Minute)
 	r := commuted(now)
-	r.Hints = WithHint(r.Hints, Hint{Site: "bridge", Given: now, Passing: true})
+	r.Hints = travel.WithHint(r.Hints, Hint{Site: "bridge", Given: now, Passing: true})
 	require.Equal(t, []cluster.Site{"work", "bridge"}, r.likely(now))
 	require.Less(t, r.Prospects(now, 1, usual.OnTime)[1].Chance, usefulChance)
 	require.Equal(t, []cluster.Site{"work"}, r.likely(now.Add(time.Hour)))
@@ -129,9 +130,9 @@ func TestAPassingHintIsWorthLittleAndEndsWhenItsUserHasSettled(t *testing.T) {
 func TestAnAnnouncedVisitOutlastsTheEveningsTripAndPassingHints(t *testing.T) {
 	now := monday.Add(15 * time.Hour)
 	r := commuted(now)
-	r.Hints = WithHint(r.Hints, Hint{Site: "branch", Given: now})
+	r.Hints = travel.WithHint(r.Hints, Hint{Site: "branch", Given: now})
 	for _, site := range []cluster.Site{"a", "b", "branch", "c", "d", "e"} {
-		r.Hints = WithHint(r.Hints, Hint{Site: site, Given: now.Add(time.Hour), Passing: true})
+		r.Hints = travel.WithHint(r.Hints, Hint{Site: site, Given: now.Add(time.Hour), Passing: true})
 	}
 	r.travel("home", now.Add(2*time.Hour))
 	require.Equal(t, []cluster.Site{"branch", "work"}, r.likely(monday.Add(day+9*time.Hour)))
@@ -143,7 +144,7 @@ func TestProspectsAreFewDistinctAndScaleWithTheDay(t *testing.T) {
 		const scale = 32
 		sites := rapid.SampledFrom([]cluster.Site{"a", "b", "c", "d", "e"})
 		slow, fast, since := &Routine{Site: "a"}, &Routine{Site: "a"}, time.Duration(0)
-		for _, to := range rapid.SliceOfN(sites, 0, 2*keptTrips).Draw(t, "route") {
+		for _, to := range rapid.SliceOfN(sites, 0, 2*travel.KeptTrips).Draw(t, "route") {
 			if since += time.Duration(rapid.IntRange(1, 40).Draw(t, "hours")) * time.Hour; to != slow.Site {
 				slow.travel(to, monday.Add(since))
 				fast.travel(to, monday.Add(since/scale))

@@ -11,8 +11,8 @@ import (
 func TestAVirtualMachineIsChargedForItsEmulator(t *testing.T) {
 	const memory = 4 << 30
 	vm := func(name string) Spec { return Spec{ID: name + "0", Guest: guest.Emulated, MemoryBytes: memory} }
-	whole := memory + guest.Overhead(guest.Emulated, memory)
-	require.Greater(t, whole, int64(memory))
+	whole := memory + Overhead(guest.Emulated, memory)
+	require.Greater(t, whole, memory+guest.CodeCache(memory))
 	create := func(f fixture) {
 		f.do(Create{Name: "ann", Spec: vm("ann")})
 		f.do(Grant{Name: "ann", ID: vm("ann").ID, Epoch: 1})

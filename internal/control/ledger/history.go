@@ -8,8 +8,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // How much history a desktop keeps. A request is recognised as a repeat for as long as it is kept.
@@ -32,7 +32,7 @@ type History struct {
 	Moves  []Move  // oldest first; only the last can be pending
 	Stalls []Stall // oldest first
 
-	Trips []policy.Trip `cbor:",omitempty"` // that came before Moves, oldest first; replaced, never changed
+	Trips []travel.Trip `cbor:",omitempty"` // that came before Moves, oldest first; replaced, never changed
 
 	Hints    []Hint         // oldest first
 	Standbys []cluster.Site // that may hold one
@@ -236,7 +236,7 @@ func (c lateMove) apply(t *txn) error {
 func (t *txn) forgetMoves(d *Desktop) error {
 	for len(d.Moves) > keptMoves && (t.Version < revisionsSince || t.now.Sub(d.Moves[0].Ended).Abs() >= endedFor) {
 		if trip, ok := d.Moves[0].trip(); ok && t.Version >= routinesSince {
-			d.Trips = policy.WithTrip(d.Trips, trip, keptMoves)
+			d.Trips = travel.WithTrip(d.Trips, trip, keptMoves)
 		}
 		d.Moves = d.Moves[1:]
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 // Each running desktop has an heir: the peer that will run it if its host dies. A node is given a desktop only
@@ -124,7 +123,16 @@ func (s *State) overhead(spec Spec) int64 {
 	if !s.Guarded() {
 		return 0
 	}
-	return guest.Overhead(spec.Guest, spec.MemoryBytes)
+	return Overhead(spec.Guest, spec.MemoryBytes)
+}
+
+// Overhead returns what a kind of guest is charged beside its memory: for a virtual machine, its emulator's heap
+// and code cache, and its supervisor. Stored entries replay through it, so a change needs a new protocol version.
+func Overhead(guest string, memory int64) int64 {
+	if guest != "qemu" {
+		return 0
+	}
+	return 96<<20 + min(max(memory/16, 32<<20), 1<<30)
 }
 
 // homeless reports whether the desktop waits for a node to run on. Its memory is held at its heir meanwhile.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 // routinesSince is the version from which a history has Trips, hints may be passing, and a commute has times.
@@ -13,21 +13,21 @@ const routinesSince = 2
 
 type (
 	// A Hint says that a desktop will probably be asked to move to a site.
-	Hint = policy.Hint
+	Hint = travel.Hint
 
 	// A Commute names the sites at which a desktop's user lives and works.
-	Commute = policy.Commute
+	Commute = travel.Commute
 )
 
 // trip returns the move as a trip, if it was one.
-func (m *Move) trip() (policy.Trip, bool) {
-	return policy.Trip{From: m.From, To: m.To, Asked: m.Requested, Took: m.Ended.Sub(m.Requested), Bytes: m.Report.Ahead + m.Report.BytesSent},
+func (m *Move) trip() (travel.Trip, bool) {
+	return travel.Trip{From: m.From, To: m.To, Asked: m.Requested, Took: m.Ended.Sub(m.Requested), Bytes: m.Report.Ahead + m.Report.BytesSent},
 		m.Outcome == Arrived && m.From != m.To
 }
 
-// Routine returns what is known of a resident's comings and goings.
-func (d *Desktop) Routine() *policy.Routine {
-	r := &policy.Routine{Site: d.Site}
+// Travels returns what is known of a resident's comings and goings.
+func (d *Desktop) Travels() *travel.Record {
+	r := &travel.Record{Site: d.Site}
 	if d.Deletion != nil {
 		return r
 	}
@@ -64,7 +64,7 @@ func (c Prepare) apply(t *txn) error {
 		if err := c.charge(d, t.now); err != nil {
 			return err
 		}
-		d.Hints = policy.WithHint(d.Hints, Hint{Site: c.Site, Given: t.now, Passing: t.Version >= routinesSince && c.Passing})
+		d.Hints = travel.WithHint(d.Hints, Hint{Site: c.Site, Given: t.now, Passing: t.Version >= routinesSince && c.Passing})
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/travel"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -130,7 +131,7 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	d.state.forget()
 	d.end(report.Arrived, "")
 	d.routine.Hints = slices.DeleteFunc(d.routine.Hints, func(h policy.Hint) bool { return h.Site == to.name })
-	d.routine.Site, d.routine.Trips = to.name, policy.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
+	d.routine.Site, d.routine.Trips = to.name, travel.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
 	d.previous, d.site, d.watched = d.site, to, w.now
 	d.rehost()
 }
@@ -145,6 +146,6 @@ func (d *desktop) rehost() {
 }
 
 func (d *desktop) hint(site *site, passing bool) {
-	d.routine.Hints = policy.WithHint(d.routine.Hints, policy.Hint{Site: site.name, Given: d.world.wall(), Passing: passing})
+	d.routine.Hints = travel.WithHint(d.routine.Hints, policy.Hint{Site: site.name, Given: d.world.wall(), Passing: passing})
 	d.aim()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
@@ -63,7 +64,7 @@ func TestALinuxGuestMovesWithItsConsoleAndItsScreen(t *testing.T) {
 	q := g.qemus()[0]
 	own := g.privateMemory(q.pid) + g.privateMemory(q.supervisor)
 	t.Logf("the emulator and its supervisor have %d MiB of their own", own>>20)
-	require.LessOrEqual(t, own, guest.Overhead(guest.Emulated, int64(g.show().GetMemoryBytes())))
+	require.LessOrEqual(t, own, ledger.Overhead(guest.Emulated, int64(g.show().GetMemoryBytes())))
 	require.Equal(t, seen, look(newVNC(screens.open())), "a new viewer sees something else")
 	require.NotContains(t, g.console.said(), "rebooted")
 }

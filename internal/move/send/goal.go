@@ -53,7 +53,7 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link po
 		held = cmp.Or(held, "its host has a slow port")
 	}
 	goals := map[target]goal{}
-	for i, p := range record.Routine().Prospects(now, link.Scale, link.OnTime) {
+	for i, p := range (*policy.Routine)(record.Travels()).Prospects(now, link.Scale, link.OnTime) {
 		goals[target{site: p.Site}] = goal{worth: worthOf(p), first: i == 0, held: held, prospect: p}
 	}
 	return goals

@@ -1,0 +1,77 @@
+// Package travel is what a ledger stores of a desktop's comings and goings.
+//
+// Stored entries replay through these types and functions, so changing one needs a new protocol version.
+// What is made of them is up to package policy, which may be tuned freely.
+package travel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+const (
+	// KeptTrips is two weeks of commutes, with a few other trips.
+	KeptTrips = 32
+
+	keptHints = 4
+)
+
+// A DayTime is a span of the user's day, which a lab may speed up.
+type DayTime time.Duration
+
+// A Record is all that is known of one desktop.
+type Record struct {
+	Site    cluster.Site // where it is
+	Trips   []Trip       // oldest first
+	Hints   []Hint       // oldest first
+	Commute Commute
+}
+
+// A Trip is a move between sites that arrived.
+type Trip struct {
+	_        struct{} `cbor:",toarray"`
+	From, To cluster.Site
+	Asked    time.Time
+	Took     time.Duration
+	Bytes    int64 // that the stay before it cost the link, with copying ahead
+}
+
+// Arrived returns when the move ended.
+func (t *Trip) Arrived() time.Time { return t.Asked.Add(t.Took) }
+
+// WithTrip returns the trips that are worth keeping, if so many later ones are kept elsewhere. It does not change the given ones.
+func WithTrip(trips []Trip, t Trip, later int) []Trip {
+	return append(slices.Clone(trips[max(len(trips)+1+later-KeptTrips, 0):]), t)
+}
+
+// A Hint says that a desktop will probably be asked to move to a site.
+type Hint struct {
+	Site    cluster.Site
+	Given   time.Time
+	Passing bool `cbor:",omitempty"` // its user is only coming closer to the site, and may pass it
+}
+
+// WithHint returns the latest few hints, one for each site. It does not change the given ones.
+// A site that its user passes never displaces one that an operator has announced.
+func WithHint(hints []Hint, h Hint) []Hint {
+	announced := func(old Hint) bool { return old.Site == h.Site && !old.Passing }
+	if h.Passing && slices.ContainsFunc(hints, announced) {
+		return hints
+	}
+	hints = append(slices.DeleteFunc(slices.Clone(hints), func(old Hint) bool { return old.Site == h.Site }), h)
+	if len(hints) > keptHints {
+		i := max(slices.IndexFunc(hints, func(h Hint) bool { return h.Passing }), 0)
+		hints = slices.Delete(hints, i, i+1)
+	}
+	return hints
+}
+
+// A Commute names the sites at which a desktop's user lives and works, which may be the same. Unlike a hint, it never runs out.
+type Commute struct {
+	Home, Work cluster.Site
+
+	// When the user usually leaves each, until trips have shown that: the time since midnight in UTC, from above zero to a day. Zero if it is not known.
+	LeavesHome, LeavesWork DayTime `cbor:",omitempty"`
+}
