@@ -119,8 +119,14 @@ func unarchive(t *testing.T, file string) (w *world, boot map[cluster.Site]func(
 	for node, settings := range w.nodes {
 		data, err := fs.Sub(archive, string(node))
 		require.NoError(t, err)
+		mark := filepath.Join(settings.DataDir, "owner")
+		owner := w.read(mark)
 		require.NoError(t, os.RemoveAll(settings.DataDir))
 		require.NoError(t, os.CopyFS(settings.DataDir, data))
+		if archived, err := fs.ReadFile(data, "owner"); err == nil { // it names a cluster whose keys are not in the archive
+			require.Len(t, archived, len(owner))
+			require.NoError(t, os.WriteFile(mark, owner, 0o600))
+		}
 	}
 	return w, boot
 }
