@@ -50,9 +50,7 @@ func TestAnUpgradeFromTheLastReleaseRebootsNoDesktop(t *testing.T) {
 	w.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, 3, strings.Count(w.must("events", "--action", "site.upgraded"), fmt.Sprint("to protocol version ", wan.Version)))
 	})
-	w.eventually(func(c *assert.CollectT) {
-		assert.Contains(c, w.must("events", "--action", "operator.keyed", "--client", filepath.Join(w.dir, earlierAdmin)), "can now sign")
-	})
+	w.must("operator", "issue", "bea", "--role", "admin", "--out", filepath.Join(w.dir, "bea.toml"), "--client", filepath.Join(w.dir, earlierAdmin))
 }
 
 // earlierAdmin is the client file of an admin whom the old binary has given a credential.
