@@ -112,7 +112,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			status.RebootedDesktops++
 		}
 		if d.InUse() && d.MismatchedSince(time.Now().Add(-rebootsWithin)) {
-			troubles.add("a move of the last day brought memory that was not the source's, so stop and start these if they have run since", d.Name)
+			troubles.add("a move of the last day brought memory that was not the source's, so "+
+				either(state.Version >= ledger.Version4, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since"), d.Name)
 		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
@@ -154,7 +155,7 @@ func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
 }
 
-// owedAlarms names the sites that have yet to hear of an end of someone's access.
+// owedAlarms names the sites that have yet to hear of an end of someone's access, and the desktops whose sites have yet to hear of a mismatch.
 func owedAlarms(state *ledger.State) (alarms []string) {
 	var revoked, reassigned []cluster.Site
 	for _, site := range slices.Sorted(maps.Keys(state.Revoked.Owed)) {
@@ -169,6 +170,9 @@ func owedAlarms(state *ledger.State) (alarms []string) {
 	}
 	if len(reassigned) > 0 {
 		alarms = append(alarms, fmt.Sprintf("a desktop's change of user has not yet reached %s, so losing this site could undo it", enumerate(reassigned)))
+	}
+	for _, m := range state.OwedMismatches {
+		alarms = append(alarms, fmt.Sprintf("desktop %s left this site with wrong memory, and runs on it until its site can be told: stop and start it if you can reach it", m.Name))
 	}
 	return alarms
 }

@@ -132,6 +132,12 @@ type Guest interface {
 	// It fails if the guest is resumed or ends first, or cannot put all its state in its memory. That does the guest no harm.
 	Still(ctx context.Context) error
 
+	// SetNote has a paused guest keep a few hundred bytes for any daemon, until it is resumed. It does not block.
+	SetNote([]byte)
+
+	// Note returns them, or nil.
+	Note() []byte
+
 	// Done is closed when the process has ended.
 	Done() <-chan struct{}
 

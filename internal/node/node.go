@@ -196,6 +196,7 @@ func (n *node) run(ctx context.Context) error {
 	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
 	disks := machine.NewDisks(n.machines, n.site, n.depot)
+	n.mover.ResumeAudits()
 	n.site.Do(n.site.Agent.Start)
 	n.serving.Store(n.site)
 

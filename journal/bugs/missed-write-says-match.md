@@ -10,6 +10,6 @@
 The move cannot be prevented, since a full hash of 8 GiB does not fit a freeze. 
 At first `driftdesk move` returned before the hash was done, and so still printed "match". It now asks the source for that hash, and waits for it. Recording every full hash in the ledger would have cost each move an entry and a message.
 
-**Cost.** `move` and `move watch` end later by the hash, or by 3 s if the source is silent. A ledger command of protocol version 3. The source keeps the news in memory, so a restart of its daemon before the other site answers leaves only the log.
+**Cost.** `move` and `move watch` end later by the hash, or by 3 s if the source is silent. A ledger command of protocol version 3. The desktop ran on, and a restart could lose the news: see [wrong-memory-runs-on](wrong-memory-runs-on.md).
 
 **Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestAMoveSaysThatItsChecksumsMatchOnlyAfterTheFullHash` in lab/e2e.

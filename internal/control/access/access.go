@@ -5,7 +5,8 @@ package access
 import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
@@ -17,33 +18,36 @@ type Port interface {
 
 // A Guard is a node's part in access. Its methods are called on the loop.
 type Guard struct {
-	node *port.Node
-	port Port
+	node   *port.Node
+	port   Port
+	outbox *outbox.Outbox
 
 	tokenAges  tokenAges
 	strangers  map[visit]finding
 	inheriting map[string]bool // desktops for which another site's tokens are on their way into the ledger
 
-	announceAlarm *loop.Alarm
-	announced     int                         // rounds, each of which tries the next node of a site
-	repeated      map[cluster.Site]clock.Time // until when each site is not owed all revocations once more
+	repeated map[cluster.Site]clock.Time // until when each site is not owed all revocations once more
 }
 
 // New returns a guard that knows no ages yet.
-func New(node *port.Node, p Port) *Guard {
-	g := &Guard{node: node, port: p, tokenAges: newAges(), strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
-	g.announceAlarm = loop.NewAlarm(node.Loop, g.announceRevocations)
-	return g
+func New(node *port.Node, p Port, out *outbox.Outbox) *Guard {
+	return &Guard{node: node, port: p, outbox: out, tokenAges: newAges(), strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
 }
 
 // Start is called once, when the daemon has joined its site.
 func (g *Guard) Start() { g.recallAges() }
 
+// FollowDesktop is called with each record that has changed.
+func (g *Guard) FollowDesktop(d *ledger.Desktop) {
+	g.followAges(d)
+	g.outbox.Post("tokens of "+d.Name, func() []outbox.Letter { return g.askForTokens(d.Name) })
+}
+
 // Follow is called after each change to the ledger, once FollowDesktop has been for each record that changed.
 func (g *Guard) Follow() {
 	g.noteAges()
 	if len(g.node.State().Revoked.Owed) > 0 {
-		g.announceAlarm.In(announceRepeat)
+		g.outbox.PostSoon("revocations", g.revocationLetters)
 	}
 }
 

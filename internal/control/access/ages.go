@@ -53,8 +53,8 @@ func (g *Guard) recallAges() {
 	g.fetchAges(ids, g.node.Site())
 }
 
-// FollowDesktop asks the site from which a desktop arrives about its tokens, since that site may be silent by the time of a sweep.
-func (g *Guard) FollowDesktop(d *ledger.Desktop) {
+// followAges asks the site from which a desktop arrives about its tokens, since that site may be silent by the time of a sweep.
+func (g *Guard) followAges(d *ledger.Desktop) {
 	if in := d.Attempt; in.Inbound() && in.Index == g.node.State().Index && in.From.Node.Site() != g.node.Site() {
 		g.fetchAges(in.History.Unrevoked(), in.From.Node.Site())
 	}

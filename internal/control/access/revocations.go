@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 )
 
 const (
@@ -24,20 +25,14 @@ type (
 	RevokedHeard struct{ Revocations []ledger.Revocation }
 )
 
-// announceRevocations repeats the revocations that the site owes to others. Every node keeps the alarm, and the leader sends.
-func (g *Guard) announceRevocations() {
+// revocationLetters returns the revocations that the site owes to others.
+func (g *Guard) revocationLetters() (letters []outbox.Letter) {
 	owed := g.node.State().Revoked.Owed
-	if len(owed) == 0 || g.node.Joined() == 0 {
-		return
-	}
-	leading := g.node.Leading()
-	g.announced++
 	for _, site := range slices.Sorted(maps.Keys(owed)) {
-		if all := g.withAges(owed[site]); leading {
-			g.node.SendSite(site, g.announced, Revoked{all[:min(len(all), maxRevocations)]})
-		}
+		all := g.withAges(owed[site])
+		letters = append(letters, outbox.Letter{To: site, Message: Revoked{all[:min(len(all), maxRevocations)]}, Every: announceRepeat})
 	}
-	g.announceAlarm.In(announceRepeat)
+	return letters
 }
 
 // RepeatRevocations owes a site all revocations again as it begins a name sync. It may be new, have lost

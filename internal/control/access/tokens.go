@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -59,6 +60,15 @@ func (g *Guard) CheckToken(name string, id pki.TokenID) error {
 		return ledger.ErrUndecided
 	}
 	return err
+}
+
+func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
+	d := g.node.State().Desktop(name)
+	for _, site := range g.node.State().ToAsk(d) {
+		q := AskTokens{name, d.User, d.Epoch}
+		letters = append(letters, outbox.Letter{To: site, About: q, Message: q})
+	}
+	return letters
 }
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {

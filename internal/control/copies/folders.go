@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -44,6 +45,8 @@ type Port interface {
 
 // Config says where the copies are.
 type Config struct {
+	Outbox *outbox.Outbox
+
 	FS  vfs.FS
 	Dir string // the node's data folder
 

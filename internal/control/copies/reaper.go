@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
@@ -55,7 +56,6 @@ type watchedCount struct {
 type chore struct {
 	of         ledger.Erasure // as it last grew
 	since, due clock.Time
-	turn       int // chooses the node that a message to a site goes to
 	busy       bool
 	warned     bool
 }
@@ -73,6 +73,7 @@ func (s *reaper) follow() {
 	}
 	if s.node.Joined() != 0 && len(s.node.State().Erasures)+len(s.chores) > 0 {
 		s.erasing.In(port.Repeat)
+		s.folders.cfg.Outbox.PostSoon("erasures", s.purges)
 	}
 }
 
@@ -107,7 +108,6 @@ func (s *reaper) countDown() {
 
 func (s *reaper) work() {
 	defer s.follow()
-	leading := s.node.Leading()
 	maps.DeleteFunc(s.chores, func(key string, c *chore) bool {
 		_, waiting := s.node.State().Erasures[key]
 		return !waiting && !c.busy
@@ -115,28 +115,37 @@ func (s *reaper) work() {
 	if !s.node.Current() {
 		return
 	}
-	for _, e := range s.node.State().ErasuresOf(func(e ledger.Erasure) bool { return s.owes(e) || leading && len(e.Sites) > 0 }) {
+	for _, e := range s.node.State().ErasuresOf(s.owes) {
 		c := s.chores[e.Key()]
 		if c == nil {
-			c = &chore{turn: s.node.Rand.IntN(1 << 16)}
+			c = &chore{}
 			s.chores[e.Key()] = c
 		}
 		if c.of.Index != e.Index || c.of.Epoch != e.Epoch {
 			c.of, c.since, c.due = e, s.node.Now(), 0
 		}
-		if s.node.Now() < c.due || s.owes(e) && s.busy == maxErasing {
+		if s.node.Now() < c.due || s.busy == maxErasing {
 			continue
 		}
-		c.due, c.turn = s.node.Now().Add(port.BackOff(s.node.Now().Sub(c.since))), c.turn+1
-		if s.owes(e) && !c.busy {
+		if c.due = s.node.Now().Add(port.BackOff(s.node.Now().Sub(c.since))); !c.busy {
 			s.erase(e, c)
 		}
+	}
+}
+
+// purges returns the deletions that other sites have yet to confirm.
+func (s *reaper) purges() (letters []outbox.Letter) {
+	type deletion struct {
+		key   string
+		epoch cluster.Epoch
+	}
+	state := s.node.State()
+	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return len(e.Sites) > 0 && !state.Desktop(e.Name).Held }) {
 		for _, site := range e.Sites {
-			if leading && !s.node.State().Desktop(e.Name).Held {
-				s.node.SendSite(site, c.turn, Purge{e.Sighting})
-			}
+			letters = append(letters, outbox.Letter{To: site, About: deletion{e.Key(), e.Epoch}, Message: Purge{e.Sighting}})
 		}
 	}
+	return letters
 }
 
 func (s *reaper) owes(e ledger.Erasure) bool { return slices.Contains(e.Nodes, s.node.Self.Node) }

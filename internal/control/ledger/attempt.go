@@ -82,6 +82,9 @@ func (c Accept) apply(t *txn) error {
 		if !t.Guarded() {
 			a.History.Resumptions, a.History.Twins = nil, nil
 		}
+		if t.Version < Version4 {
+			a.History.Booted = 0
+		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()
 		}

@@ -39,6 +39,9 @@ type History struct {
 	Commute  Commute        `cbor:",omitzero"`
 	Deletion *Deletion      `cbor:",omitempty"` // replaced, never changed
 
+	// Booted is the epoch in which its memory began. It is zero if that was, or the desktop has since been, at a site in protocol version 3.
+	Booted cluster.Epoch `cbor:",omitempty"`
+
 	// PoweredOff means that the desktop is stopped because its guest shut itself down.
 	PoweredOff bool `cbor:",omitempty"`
 

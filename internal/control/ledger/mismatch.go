@@ -1,28 +1,47 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // ActionMismatch is the event of a move whose memory was found, after its arrival, not to be the source's.
 const ActionMismatch = "move.mismatch"
 
-const reasonMismatch = "the memory that arrived is not what the source had at the pause, since its dirty-page tracker missed a write"
+const (
+	reasonMismatch = "the memory that arrived is not what the source had at the pause, since its dirty-page tracker missed a write"
+	causeMismatch  = "a move had brought it wrong memory"
+)
 
 // Mismatch is a source's word that the memory which a move left behind has another hash than the one that the cutover checked.
+// Wrong memory is as good as lost, so a desktop that still runs on it is rebooted.
 type Mismatch struct {
 	Name, MoveID string
 	Memory       page.Hash
+
+	// The desktop's ID, and the epoch in which it arrived. A node of protocol version 3 leaves them out.
+	ID    string        `cbor:",omitempty"`
+	Epoch cluster.Epoch `cbor:",omitempty"`
 }
 
 func (Mismatch) needs() int { return GuardedSince }
 
 func (c Mismatch) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
+		if t.Version >= Version4 && c.ID != "" && c.ID != d.Spec.ID {
+			return nil
+		}
 		m := d.Move(c.MoveID)
-		if m != nil && m.Reason == reasonMismatch {
+		known := m != nil && m.Reason == reasonMismatch
+		tainted := d.Booted < c.Epoch || c.Epoch == 0 && m != nil && !known
+		if t.Version >= Version4 && tainted && d.Started && !d.Stopped {
+			d.Outage = Stall{Ended: t.now, Cause: causeMismatch, Rebooted: true}
+			d.renew(t.Index)
+		}
+		if known {
 			return nil
 		}
 		t.note(Event{Action: ActionMismatch, Subject: c.Name, Move: c.MoveID, Detail: reasonMismatch})
@@ -34,6 +53,33 @@ func (c Mismatch) apply(t *txn) error {
 		}
 		return nil
 	})
+}
+
+// Is reports whether two are of the same move.
+func (c Mismatch) Is(other Mismatch) bool { return c.Name == other.Name && c.MoveID == other.MoveID }
+
+// OweMismatch has the source's site take on telling the desktop's.
+type OweMismatch struct{ Mismatch }
+
+func (OweMismatch) needs() int { return Version4 }
+
+func (c OweMismatch) apply(t *txn) error {
+	if !slices.ContainsFunc(t.OwedMismatches, c.Is) {
+		t.OwedMismatches = append(t.OwedMismatches, c.Mismatch)
+	}
+	return nil
+}
+
+// MismatchDelivered records that the desktop's ledger has one, or that the desktop is no more.
+type MismatchDelivered struct{ Mismatch }
+
+func (MismatchDelivered) needs() int { return Version4 }
+
+func (c MismatchDelivered) apply(t *txn) error {
+	if t.OwedMismatches = slices.DeleteFunc(t.OwedMismatches, c.Is); len(t.OwedMismatches) == 0 {
+		t.OwedMismatches = nil
+	}
+	return nil
 }
 
 // MismatchedSince reports whether a move that ended after that time brought memory which was not the source's.

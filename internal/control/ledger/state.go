@@ -53,6 +53,8 @@ type State struct {
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm
 
+	OwedMismatches []Mismatch `cbor:",omitempty"` // of moves from this site, until their desktops' sites have them
+
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
 
 	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one

@@ -29,6 +29,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -147,8 +148,9 @@ type Agent struct {
 	space            ledger.Space // as last measured
 	standing         *standing
 	steadiness       steadiness
-	mismatches       map[ledger.Mismatch]bool // that have yet to be heard
-	survey           *survey                  // nil unless one is under way
+	mismatches       *mismatches
+	outbox           *outbox.Outbox
+	survey           *survey // nil unless one is under way
 
 	stalls  stallQueue
 	holdups holdups
@@ -162,13 +164,15 @@ func Open(cfg Config) (*Agent, error) {
 		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{}, searches: map[uint64]*search{},
 	}
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
+	a.outbox = outbox.New(a.node)
+	a.mismatches = &mismatches{node: a.node, sites: a.outbox, own: outbox.NewOwn(a.node)}
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
 	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner = newOrderRunner(a)
-	a.guard, a.chimes = access.New(a.node, guardPort{a}), chimes{}
+	a.guard, a.chimes = access.New(a.node, guardPort{a}, a.outbox), chimes{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
@@ -185,7 +189,7 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a.folders, err = copies.Open(a.node, foldersPort{a}, copies.Config{
-		FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
+		Outbox: a.outbox, FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
 	})
 	if err != nil {
 		return nil, err
@@ -323,9 +327,9 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case handoff.Closed:
 		a.confirmed(from.Node, msg)
 	case Mismatch:
-		a.mismatched(msg)
+		a.mismatches.came(msg)
 	case MismatchHeard:
-		delete(a.mismatches, msg.Mismatch)
+		a.mismatches.heard(msg)
 	case handoff.Vote:
 		a.voted(from, msg)
 	case handoff.Message:
@@ -391,6 +395,7 @@ func (a *Agent) changed(names []string) {
 			a.desktop(name).reconcile()
 		}
 		a.runTask(name)
+		a.outbox.Post("desktop "+name, func() []outbox.Letter { return lettersOf(a.ledger.Desktop(name)) })
 		a.guard.FollowDesktop(record)
 		a.cfg.Changed(record)
 	}
@@ -398,6 +403,7 @@ func (a *Agent) changed(names []string) {
 	a.nameSync.follow()
 	a.muster.follow()
 	a.orderRunner.follow()
+	a.mismatches.follow()
 	a.folders.Follow()
 	a.guard.Follow()
 }
@@ -453,6 +459,7 @@ func (a *Agent) leased(until clock.Time) {
 func (a *Agent) elected() {
 	a.cfg.Loop.After(0, func() {
 		a.ledger.Resubmit()
+		a.outbox.Elected()
 		a.nameSync.repeat()
 		for _, name := range slices.Sorted(maps.Keys(a.tasks)) {
 			a.runTask(name)

@@ -1,6 +1,8 @@
 package site
 
 import (
+	"slices"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
@@ -36,7 +38,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case Notice:
 		a.noticed(from, msg)
 	case Noticed:
-		if a.tasks[msg.Name] != nil {
+		if slices.Contains(a.ledger.Desktop(msg.Name).Tell, from.Site()) {
 			port.ProposeOnce(a.node, ledger.Told{Name: msg.Name, Site: from.Site(), Epoch: msg.Epoch}, nil)
 		}
 	case Locate:

@@ -6,14 +6,14 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
-	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // A task is the work that a record asks of its site as a whole: settling an attempt,
-// a failover, and telling other sites. Every node tracks it, and the leader does it.
+// a failover, and asking other sites. Every node tracks it, and the leader does it.
 type task struct {
 	agent *Agent
 	name  string
@@ -31,7 +31,7 @@ type task struct {
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Owed)+len(rec.Tell)+len(rec.Twins)+len(a.ledger.ToAsk(rec)) == 0 {
+	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Twins) == 0 {
 		delete(a.tasks, name)
 		return
 	}
@@ -63,21 +63,23 @@ func (e *task) run() {
 		e.poll()
 	}
 	e.askTwins()
-	for _, owed := range rec.Owed {
-		e.agent.node.SendSite(owed.Site, e.turn, handoff.Verdict{ID: handoff.ID{Desktop: e.name, Epoch: owed.Epoch}, Moved: true})
-	}
-	for _, site := range rec.Tell {
-		if !rec.Held {
-			e.agent.node.SendSite(site, e.turn, Notice{rec.News()})
-		}
-	}
-	for _, site := range e.agent.ledger.ToAsk(rec) {
-		e.agent.node.SendSite(site, e.turn, access.AskTokens{Name: e.name, User: rec.User, Epoch: rec.Epoch})
-	}
 	if claim, ok := e.agent.claim(e.name); ok {
 		e.agent.node.SendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)
 	}
 	e.alarm.In(port.BackOff(e.agent.now().Sub(e.since)))
+}
+
+// lettersOf returns the verdicts and the news that a record owes to other sites.
+func lettersOf(rec *ledger.Desktop) (letters []outbox.Letter) {
+	for _, owed := range rec.Owed {
+		letters = append(letters, outbox.Letter{To: owed.Site, About: owed, Message: handoff.Verdict{ID: handoff.ID{Desktop: rec.Name, Epoch: owed.Epoch}, Moved: true}})
+	}
+	for _, site := range rec.Tell {
+		if news := rec.News(); !rec.Held {
+			letters = append(letters, outbox.Letter{To: site, About: news.Epoch, Message: Notice{news}})
+		}
+	}
+	return letters
 }
 
 // propose submits c unless an earlier one is in flight.

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
 )
 
 const (
@@ -29,25 +30,23 @@ type (
 // The order runner carries out operators' standing orders. All that it needs is in the ledger. Every node keeps the alarms, and the leader acts.
 // So does a host whose drain's moves are stuck, for its own desktops, since the leader does not know.
 type orderRunner struct {
-	agent             *Agent
-	draining, telling *loop.Alarm
-	proposals         int // in flight
+	agent     *Agent
+	draining  *loop.Alarm
+	proposals int // in flight
 }
 
 func newOrderRunner(a *Agent) *orderRunner {
 	s := &orderRunner{agent: a}
-	s.draining, s.telling = loop.NewAlarm(a.cfg.Loop, s.drain), loop.NewAlarm(a.cfg.Loop, s.tell)
+	s.draining = loop.NewAlarm(a.cfg.Loop, s.drain)
 	return s
 }
 
-// follow sets the alarms for as long as there are orders.
+// follow sets the alarm for as long as there are orders.
 func (s *orderRunner) follow() {
 	if s.agent.joined != 0 && len(s.agent.ledger.Drains) > 0 {
 		s.draining.In(orderRepeat)
 	}
-	if s.agent.joined != 0 && len(s.agent.ledger.OwedPauses) > 0 {
-		s.telling.In(pauseRepeat)
-	}
+	s.agent.outbox.Post("pauses", s.pauses)
 }
 
 func (s *orderRunner) drain() {
@@ -88,13 +87,12 @@ func (s *orderRunner) mayLead(node cluster.Node) bool {
 	return s.agent.member.Votes(node) && s.agent.ledger.Nodes[node].Health == ledger.Up && !s.agent.ledger.Draining(node) && !s.agent.ledger.Ailing(node)
 }
 
-func (s *orderRunner) tell() {
-	defer s.follow()
-	if _, leading := s.agent.member.Leading(); leading {
-		for _, site := range slices.Sorted(maps.Keys(s.agent.ledger.OwedPauses)) {
-			s.agent.node.SendSite(site, s.agent.cfg.Rand.IntN(1<<16), Paused{s.agent.ledger.OwedPauses[site]})
-		}
+func (s *orderRunner) pauses() (letters []outbox.Letter) {
+	owed := s.agent.ledger.OwedPauses
+	for _, site := range slices.Sorted(maps.Keys(owed)) {
+		letters = append(letters, outbox.Letter{To: site, About: owed[site].Issued.UnixNano(), Message: Paused{owed[site]}, Every: pauseRepeat})
 	}
+	return letters
 }
 
 func (s *orderRunner) paused(from cluster.Node, msg Paused) {

@@ -48,6 +48,10 @@ type controlPage struct {
 	stop    atomic.Int64  // how long the last checkpoint took, as a time.Duration
 	warmed  atomic.Int64  // when an arriving guest had got going, as a clock.Time
 	warmUp  atomic.Int64  // how long that is expected to take, as a time.Duration
+
+	// Written by the daemon, and read only by daemons.
+	noted atomic.Uint64 // the pause command for which note holds, and below it the note's length
+	note  [512]byte
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.
@@ -88,6 +92,21 @@ func (c Control) lease(until clock.Time) {
 	if old := clock.Time(c.until.Swap(int64(until))); until < old || old <= clock.Now() {
 		c.bell.ring()
 	}
+}
+
+// setNote keeps nothing of a note that is too long.
+func (c Control) setNote(note []byte) {
+	if c.noted.Store(0); copy(c.note[:], note) == len(note) {
+		c.noted.Store(uint64(c.command.Load())<<32 | uint64(len(note)))
+	}
+}
+
+func (c Control) getNote() []byte {
+	noted := c.noted.Load()
+	if command, length := uint32(noted>>32), uint32(noted); length > 0 && length <= uint32(len(c.note)) && paused(command) && command == c.command.Load() {
+		return bytes.Clone(c.note[:length])
+	}
+	return nil
 }
 
 // A Permit is what the control page said at one instant.

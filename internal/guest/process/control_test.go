@@ -37,6 +37,17 @@ func TestAGuestHearsItsDaemonAndWaitsInNoSystemCall(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(stateOf("Control.Watch"), "IO wait") }, time.Minute, time.Millisecond)
 }
 
+func TestANoteLastsForOnePause(t *testing.T) {
+	c := Control{controlPage: new(controlPage)}
+	require.Nil(t, c.getNote())
+	c.setNote([]byte("sealed"))
+	require.Equal(t, "sealed", string(c.getNote()))
+	for range 2 { // resumed, and paused again
+		c.command.Add(1)
+		require.Nil(t, c.getNote())
+	}
+}
+
 // stateOf returns the first line of the trace of the goroutine that is in a function.
 func stateOf(function string) string {
 	traces := make([]byte, 1<<20)

@@ -188,6 +188,13 @@ func (p *process) Retire() {
 	})
 }
 
+func (p *process) SetNote(note []byte) { p.steer(func(c Control) { c.setNote(note) }) }
+
+func (p *process) Note() (note []byte) {
+	p.steer(func(c Control) { note = c.getNote() })
+	return note
+}
+
 func (p *process) Exited() bool {
 	select {
 	case <-p.done:

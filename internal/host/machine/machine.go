@@ -32,8 +32,9 @@ type Machine struct {
 	mu   sync.Mutex
 	tree *hashtree.Tree // as of the last scan; nil when any page may differ
 
-	scanned  scanned
-	requests requests
+	scanned    scanned
+	requests   requests
+	retirement retirement
 }
 
 // Hold keeps the memory readable, even after the process has ended, until release is called. It fails if it is too late.

@@ -13,13 +13,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
-// A write to the paused memory that comes after the last scan is one that the tracker has missed, whichever that is.
-func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
-	w := onLoopback(t)
-	d := w.boot("alice", light())
+// missedWrite returns what writes to the desktop's memory at a step after the last scan, so that any tracker misses it.
+func (d *desktop) missedWrite() func(step) {
+	t := d.t
 	files, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", d.runs()[0].pid))
 	require.NoError(t, err)
-	d.trap("send Release", nil, func(step) {
+	return func(step) {
 		for _, name := range files {
 			target, _ := os.Readlink(name)
 			if info, err := os.Stat(name); err == nil && strings.Contains(target, "driftdesk-memory") && info.Size() > mib {
@@ -31,13 +30,21 @@ func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
 				}
 			}
 		}
-	})
+	}
+}
+
+func TestAMoveWhoseTrackerMissedAWriteSaysSo(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("alice", light())
+	d.trap("send Release", nil, d.missedWrite())
 	const id = "m1"
 	require.Regexp(t, `checksums +DIFFER`, w.must("move", "alice", "south", "--id", id))
 	w.alarm(south, "memory that was not the source's.*: alice")
 	require.Regexp(t, `checksums +DIFFER`, w.must("move", "watch", "alice"))
 	require.Contains(t, d.follow(id).GetReason(), "missed a write")
 	require.Contains(t, w.must("events", "--action", "move.mismatch"), "alice")
+	d.stall("wrong memory")
+	require.Equal(t, 1, d.reboots())
 }
 
 func TestAMoveSaysThatItsChecksumsMatchOnlyAfterTheFullHash(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 )
@@ -141,6 +142,9 @@ func (m *migration) seal(pages int) *protocol.Seal {
 	seal.Report.LastDelta = int64(pages) * page.Size
 	if seal.Report.Source.Disk = trees[protocol.Disk].Root(); s.source.Guest() != nil {
 		seal.Report.Source.Memory = trees[protocol.Memory].Root()
+		record := s.source.Record
+		m.sealed = machine.Seal{Name: record.Name, ID: record.Spec.ID, MoveID: m.transfer.goal.move, Epoch: seal.Epoch, Memory: seal.Report.Source.Memory}
+		s.source.Guest().Seal(m.sealed)
 	}
 	return seal
 }

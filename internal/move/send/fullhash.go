@@ -17,6 +17,15 @@ type fullHash struct {
 	moveID string
 	done   chan struct{}
 	root   *page.Hash // set before done is closed, unless there is none
+	once   sync.Once
+}
+
+// settle ends the wait for the hash. The first call counts.
+func (h *fullHash) settle(root *page.Hash) {
+	h.once.Do(func() {
+		h.root = root
+		close(h.done)
+	})
 }
 
 // expect is called before the move can arrive, since its destination may say so before this node knows.

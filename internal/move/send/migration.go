@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -23,6 +24,7 @@ type migration struct {
 	gone     time.Time     // when the datagrams so far will have left
 	busy     time.Duration // with the last sprint
 	scan     time.Duration // that the last took
+	sealed   machine.Seal  // at the last pause
 }
 
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
@@ -48,21 +50,18 @@ func (m *migration) run(ctx, turn context.Context) error {
 	s.tracker.copying(t.replicas, m.whole())
 	defer s.source.Hurry(false)
 	full := s.mover.hashes.expect(s.source.Record.Name, t.goal.move)
-	hashed := sync.OnceFunc(func() { close(full.done) })
-	defer hashed()
+	defer full.settle(nil)
 	if err := m.drive(ctx); err != nil {
 		return err
 	}
 	t.flow.Want(policy.Need{Class: policy.CutoverClass}, t.goal.since) // for the numbers of the last steps
 	t.session.Part()
 	if s.source.Guest() == nil {
-		full.root = new(page.Hash) // as its checksum of no memory is
+		full.settle(new(page.Hash)) // as its checksum of no memory is
 		return nil
 	}
-	actual, err := s.source.Audit(t.goal.move, s.mirror.Scanned()[protocol.Memory])
+	actual, err := s.mover.audit(s.source.Guest(), m.sealed, full)
 	if err == nil {
-		full.root = new(actual.Root())
-		hashed()
 		err = s.source.Leave(s.mover.ctx, actual)
 	}
 	if err != nil {

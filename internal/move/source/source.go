@@ -195,22 +195,6 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 	return err
 }
 
-// Audit follows a move away. It hashes the paused memory in full, and reports it if the tree that the cutover
-// checked differs, since a tree misses what the tracker missed.
-func (s *Source) Audit(moveID string, sent *hashtree.Tree) (*hashtree.Tree, error) {
-	actual, err := s.guest.Audit()
-	if err != nil {
-		return nil, err
-	}
-	if actual.Root() != sent.Root() {
-		s.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", s.Record.Name, "move", moveID)
-		s.cfg.Site.Do(func() {
-			s.cfg.Site.Agent.ReportMismatch(ledger.Mismatch{Name: s.Record.Name, MoveID: moveID, Memory: actual.Root()})
-		})
-	}
-	return actual, nil
-}
-
 // Leave keeps the memory that has been audited as a standby.
 func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// missWrite moves the desktop to b, and returns what its source will find.
+func (s stage) missWrite() ledger.Mismatch {
+	s.tour("b")
+	s.rest()
+	rec := s.record("b/1")
+	return ledger.Mismatch{Name: rec.Name, ID: rec.Spec.ID, MoveID: rec.Move("").ID, Epoch: rec.Epoch}
+}
+
+// report has the source find the mismatch, and calls meanwhile before any news of it leaves the node. It returns how often that reboots the desktop.
+func (s stage) report(found ledger.Mismatch, meanwhile func()) (reboots int) {
+	boots, news := s.d.boots, lose[site.Mismatch](s)
+	if p := s.d.running(); p != nil {
+		p.doomed = true
+	}
+	d, recorded := s.node("a/1").daemon, false
+	d.post(func() { d.agent.ReportMismatch(found, func() { recorded = true }) })
+	s.until("the source has recorded it", soon, func() bool { return recorded })
+	meanwhile()
+	news.stop()
+	s.run(2 * soon)
+	require.Empty(s, s.node("a/2").daemon.agent.State().OwedMismatches)
+	s.replay(news)
+	s.run(soon)
+	return s.d.boots - boots
+}
+
+func TestAMismatchOutlivesItsSourcesDaemons(t *testing.T) {
+	play(t, func(s stage) {
+		require.Equal(s, 1, s.report(s.missWrite(), func() { s.restartDaemons(s.site("a")...) }))
+		require.True(s, s.record("b/1").MismatchedSince(time.Time{}))
+	})
+}
+
+func TestAMismatchFollowsItsDesktopPastASilentSite(t *testing.T) {
+	for _, last := range []string{"a", "c"} {
+		t.Run("to "+last, func(t *testing.T) {
+			play(t, func(s stage) {
+				found := s.missWrite()
+				s.tour(last)
+				s.rest()
+				s.cut("b", "", bothWays)
+				require.Equal(s, 1, s.report(found, func() {}))
+			})
+		})
+	}
+}
+
+func TestAMismatchSparesMemoryThatIsNewer(t *testing.T) {
+	play(t, func(s stage) {
+		found := s.missWrite()
+		s.d.running().crash()
+		s.failsOver("b")
+		s.tour("c")
+		s.rest()
+		require.Zero(s, s.report(found, func() {}))
+		require.True(s, s.record("c/1").MismatchedSince(time.Time{}))
+	})
+}
+
+func TestAMismatchEndsWithItsDesktop(t *testing.T) {
+	play(t, func(s stage) {
+		found := s.missWrite()
+		s.d.remove()
+		s.rest()
+		require.Zero(s, s.report(found, func() {}))
+	})
+}
