@@ -43,14 +43,18 @@ func TestASiteWithADeadNodeTakesMovesFromTheLastRelease(t *testing.T) {
 		playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, 1, func(s stage) {
 			s.node("b/3").crash()
 			s.run(2 * shortFailover)
-			prepares := lose[handoff.Prepare](s)
+			stop := s.net.listen(func(p packet) bool { // to every attempt, since a slow sync may end one
+				prepare, ok := p.msg.(handoff.Prepare)
+				if ok {
+					prepare.Pairs = sourcePairs // a host on protocol version 2 never offers to pair
+					s.net.deliver(packet{p.from, p.to, prepare})
+				}
+				return ok
+			})
 			s.d.move("b/1")
-			p := s.first(prepares).msg.(handoff.Prepare)
-			p.Pairs = sourcePairs // a host on protocol version 2 never offers to pair
-			s.node("b/1").daemon.agent.Receive(s.node("a/1").daemon.self, p)
 			s.run(2 * soon)
 			arrived = s.record("b/1").Presence == ledger.Resident
-			prepares.stop()
+			stop()
 		})
 		return arrived
 	}

@@ -28,7 +28,9 @@ func overhear(hear func(w *world, nth uint16, p packet) (lose bool)) error {
 		w.rest()
 		s := stage{w, w.create("ann", "a")}
 		s.rest()
-		s.tour("b")
+		require.NoError(s, s.wait(s.d.move("b")))
+		s.runsOn("b", 2*soon)
+		s.keepsWriting(soon) // which is many times its thinking
 	})
 }
 
