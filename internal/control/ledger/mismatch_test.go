@@ -37,3 +37,13 @@ func TestWhichMismatchesRebootADesktop(t *testing.T) {
 		})
 	}
 }
+
+func TestAMismatchIsOwedOnceUntilANodeOfAnyVersionConfirmsIt(t *testing.T) {
+	f, found := newFixture(t, 3).upgraded(), Mismatch{Name: "ann", MoveID: "m", ID: "0a", Epoch: 2}
+	f.do(OweMismatch{found})
+	f.do(OweMismatch{found})
+	f.do(MismatchDelivered{Mismatch{Name: "ann", MoveID: "another"}})
+	require.Equal(t, []Mismatch{found}, f.OwedMismatches)
+	f.do(MismatchDelivered{Mismatch{Name: "ann", MoveID: "m"}})
+	require.Nil(t, f.OwedMismatches)
+}
