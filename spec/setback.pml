@@ -1,92 +1,91 @@
 /*
- * A checkpoint whose desktop goes back, or is deleted (R7 and R8 of docs/ownership.md). checkpoint_test.go lists the searches.
+ * A checkpoint whose desktop goes back, or is deleted (R7 and R8 of docs/ownership.md). lineage_test.go lists the searches.
  *
  * One desktop, one replica of its standby at another site, and its name's registrar. The standby may miss any news.
  *
  * Flags
- *   BREAK  removes one rule; checkpoint_test.go names each
+ *   BREAK  removes one rule; lineage_test.go names each
  *
  * Abstractions
- *   Disk       Its position is the number of its last write, and no number is used twice.
- *   Restore    Goes back within the epoch. review.pml covers one that is older.
- *   Version 2  A site of that version only drops the desktop's mark, after the standby has heard of it.
+ *   Disk     Its position counts its writes, so a restored one uses positions again. Which writes it holds is history.
+ *   Lineage  For each branch, the position at which it was left. Branches are numbered as they begin, which stands for a random ID.
+ *   Restore  Puts back the ledger and the disk of any earlier moment, any number of times. review.pml covers one from before a move.
  */
 #ifndef BREAK
 #define BREAK 0
 #endif
 
-#define WRITES 3
-#define EPOCHS 4
+#define WRITES   3
+#define BRANCHES 4
+#define OPEN     255
 
-byte epoch = 1;
-byte issued;                 /* writes so far */
-byte written, acked;         /* positions of the host's disk, and of the last acknowledged write */
-byte backup;                 /* of an earlier moment in this epoch */
-byte mark;                   /* Rewound */
-byte from[EPOCHS + 1] = 255; /* the resumption of each epoch, if it has one */
-byte heard;                  /* the mark in the standby's ledger */
-bit deleted;
-byte trashed;                /* the epoch of the deletion, as the registrar has it */
+typedef Disk {
+  byte at, tip;              /* of its last acknowledged write */
+  byte left[BRANCHES];       /* zero for a branch that it has never had */
+  byte holds, had            /* history: one bit for each write, and for each branch */
+}
+Disk disk, backup;
+byte issued, branches;
+bit pending;                 /* the host has one more write, which is not acknowledged */
+bit hostless;                /* its site has started, and no failover has ended */
+bit deleted, trashed;        /* the second is what the registrar knows */
 
-byte keptEpoch, keptAt, keptMark;   /* the checkpoint; its epoch is zero for none */
-byte holds;                  /* history: the last acknowledged write in it */
-bit lacked;                  /* history: the desktop has gone on without that write */
-bit doubted;                 /* history: or has been marked since */
-hidden byte e, aside;
+byte keptAt, keptBranch;     /* the checkpoint; its position is zero for none */
+byte keptHolds;              /* history: the acknowledged writes in it */
+hidden byte b, aside;
 
 #define CLAIM(c, p)         assert(c && (p))
-#define STEP(guard, action) :: d_step { (guard) -> action }
-#define BOOTS               (!deleted && epoch < EPOCHS)
+#define STEP(guard, action) :: d_step { (guard) -> action; skip }
+#define RUNS                (!hostless && !deleted)
+#define FORKS               (branches < BRANCHES - 1)
 
-inline boot(position) {
-  epoch++; written = position; acked = position; backup = position;
-  lacked = lacked || keptEpoch && position < holds
+inline copy(to, from) {
+  to.at = from.at; to.tip = from.tip; to.holds = from.holds; to.had = from.had;
+  for (b : 0 .. BRANCHES - 1) { to.left[b] = from.left[b] }
 }
 
-inline resume(position) {
-  boot(position);
-  if
-  :: BREAK == 6 -> for (e : 1 .. EPOCHS) { from[e] = 255 }
-  :: else
-  fi;
-  from[epoch] = acked
-}
-
-/* Before the next checkpoint, or the desktop itself, takes the place of the one that is kept. */
-inline replace(marked, resumed) {
-  aside = keptEpoch && (heard > keptMark || marked && mark > keptMark);
-  for (e : 1 .. EPOCHS) {
-    aside = aside || resumed && keptEpoch && e > keptEpoch && from[e] < keptAt
+inline fork() {
+  branches++;
+  for (b : 0 .. BRANCHES - 1) {
+    if
+    :: disk.left[b] > disk.at && (b == disk.tip || BREAK != 3) -> disk.left[b] = disk.at
+    :: else -> disk.left[b] = (BREAK == 4 -> 0 : disk.left[b])
+    fi
   }
-  CLAIM(7, aside || !lacked);
-  CLAIM(9, !aside || lacked || doubted);
-  keptEpoch = 0; keptAt = 0; keptMark = 0; holds = 0; lacked = 0; doubted = 0
+  disk.tip = (BREAK == 2 -> disk.tip + 1 : branches);
+  disk.left[disk.tip] = OPEN; disk.had = disk.had | (1 << branches)
+}
+
+/* Before anything ends the checkpoint, its node judges it by the lineage that came with the cause. */
+inline replace(told) {
+  aside = told && keptAt > disk.left[keptBranch];
+  CLAIM(7, aside || (keptHolds & disk.holds) == keptHolds);
+  CLAIM(9, !aside || (keptHolds & disk.holds) != keptHolds || !(disk.had & (1 << keptBranch)));
+  keptAt = 0; keptBranch = 0; keptHolds = 0
 }
 
 active proctype world() {
+  d_step { disk.at = 1; disk.had = 1; disk.left[0] = OPEN; copy(backup, disk); skip }
 end:
   do
-  STEP(!deleted && issued < WRITES, issued++; written = issued)
-  STEP(true, acked = written)
-  STEP(true, backup = acked)
+  STEP(RUNS && !pending && issued < WRITES, pending = 1)
+  STEP(RUNS && pending, pending = 0; disk.at++; disk.holds = disk.holds | (1 << issued); issued++)
+  STEP(true, copy(backup, disk))
 
-  /* R8: a power cut, and a restore, which the site cannot tell apart */
-  STEP(BOOTS, resume(acked))
-  STEP(BOOTS, resume(backup))
+  /* A power cut, a restore, and two old disks under a sound ledger, which the site cannot tell apart */
+  STEP(FORKS && !deleted, hostless = 1; pending = 0)
+  STEP(FORKS && !deleted, hostless = 1; pending = 0; copy(disk, backup))
+  STEP(FORKS && !deleted && backup.at < disk.at && (backup.holds & disk.holds) == backup.holds,
+       hostless = 1; pending = 0; disk.at = backup.at; disk.holds = backup.holds)
+  STEP(hostless, hostless = 0; if :: BREAK == 1 :: else -> fork() fi)
 
-  /* R7: it goes on from a disk that may lack writes, and knows it */
-  STEP(BOOTS, boot(backup); doubted = 1; mark = (BREAK == 1 -> mark : epoch))
-  STEP(heard < mark, heard = mark)
-  STEP(mark && heard == mark && BOOTS, boot(acked); mark = 0)
+  /* The next checkpoint, and then an arrival or an eviction */
+  STEP(RUNS, replace(BREAK != 5); keptAt = disk.at + (BREAK == 6 && pending); keptBranch = disk.tip; keptHolds = disk.holds)
+  STEP(RUNS, replace(BREAK != 7))
 
-  STEP(!deleted,
-       replace(BREAK != 2, BREAK != 5);
-       keptEpoch = epoch; holds = acked; keptAt = (BREAK == 7 -> written : acked);
-       keptMark = (epoch > heard && heard > mark && BREAK != 3 -> heard : mark))
-  STEP(!deleted, replace(1, BREAK != 8))
-
-  /* R7: the site is lost after a deletion of which the registrar has heard, and the standby has not */
-  STEP(BOOTS, epoch++; deleted = 1; trashed = (BREAK == 4 -> 0 : epoch))
-  STEP(deleted && keptEpoch, CLAIM(6, keptEpoch < trashed))
+  /* A deletion, which can be undone. Either it reaches the standby, or the site is lost once the registrar has heard */
+  STEP(!deleted, deleted = 1; trashed = BREAK != 10)
+  STEP(deleted && (!hostless || BREAK == 9), replace(BREAK != 8))
+  STEP(deleted && keptAt, CLAIM(6, trashed))
   od
 }

@@ -1,0 +1,41 @@
+//go:build external
+
+package spec
+
+import "testing"
+
+// The claims are C7, that no last copy goes unasked, C6, that what was deleted is recovered as deleted, and C9, that nothing is set aside without cause.
+const setback = "setback.pml"
+
+func TestASetbackReplacesNoLaterCheckpoint(t *testing.T) { holds(t, setback, "") }
+
+func TestEachRuleOfASetbackIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, setback, []counterexample{
+		{"a failover after a restart begins no branch", "", "7"},
+		{"branches are counted", "", "7"},
+		{"a fork leaves the earlier branch points as they were", "", "7"},
+		{"only the latest branch point is kept", "", "9"},
+		{"a checkpoint brings no lineage", "", "7"},
+		{"a checkpoint has the host's own position", "", "9"},
+		{"an arrival or an eviction brings no lineage", "", "7"},
+		{"a deletion brings no lineage", "", "7"},
+		{"a deletion is sent before the failover has ended", "", "7"},
+		{"the registrar is not told of a deletion", "", "6"},
+	})
+}
+
+// The claim is C3, that the copy which is chosen has all that was acknowledged since the restore.
+const stray = "stray.pml"
+
+func TestALedgerThatARestoreUndidIsPassedOver(t *testing.T) { holds(t, stray, "") }
+
+func TestAReplicaThatARestoreUndidIsPassedOver(t *testing.T) { holds(t, stray, "DISK=1") }
+
+func TestEachRuleAboutStraysIsNeeded(t *testing.T) {
+	eachRuleIsNeeded(t, stray, []counterexample{
+		{"a start of the whole site begins no branch", "", "3"},
+		{"branches are counted", "", "3"},
+		{"the later branch does not win a tie", "", "3"},
+		{"a failover goes by positions alone", "DISK=1", "3"},
+	})
+}
