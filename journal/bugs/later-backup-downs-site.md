@@ -14,6 +14,10 @@
 | The replica's fence refused the host for good, once a review had lifted the highest epoch | A replica that is ahead of its resident's own term is reported, so that the desktop takes a new epoch |
 
 **Cost.** The last reboots the desktop. A host that reboots with a write that neither peer has no longer gets its desktop back, and one that led the ledger drops the entries that no other had.
-Nothing tells the two histories apart if the whole site restarts as the node is put back, or a second replica is unlisted before that one has caught up. That is two faults, and the manual warns of it.
 
-**Test.** `TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite` in the simulation.
+**Second fix.** Those four left the case in which the whole site restarts as the node is put back, or the host reboots with it. Nothing told the two histories apart, and 10 of 12 seeds lost writes or never booted.
+Each start of a whole site now begins a branch of the ledger's [lineage](../lineage.md). A census leaves out a log that diverges from the others' (L5), and a failover takes a replica whose term was given out on another branch for empty (D10).
+
+**Its cost.** Eight bytes in each record of a store, and a second replay of the ledger as a node starts after a reboot. A history is not known for undone once ten or more whole starts of the site lie between it and the other, since the lineage has then forgotten where they parted.
+
+**Test.** `TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite` and `internal/lab/sim/stray_test.go`, in the simulation.

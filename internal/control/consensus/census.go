@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 )
 
 const (
@@ -27,6 +28,8 @@ type Standing struct {
 	Leader cluster.Node
 	Log    [][]byte
 	Leased bool `cbor:",omitempty"`
+
+	Ancestry lineage.Log `cbor:",omitzero"`
 
 	log *logImage
 }
@@ -63,7 +66,7 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	}
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased})
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Ancestry: m.ancestry()})
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {
@@ -91,10 +94,12 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 // newest returns the newest log that the census has seen, in the highest term, with this member's vote in that term spent.
 // It also returns the leader of that term, if any node knows of one.
 func (m *Member) newest() (*logImage, cluster.Node) {
-	best := m.log.export()
+	best, strays := m.log.export(), m.strays()
 	term, leader := best.hard.GetTerm(), cluster.Node("")
 	if running := m.runningLog(); running != nil {
 		best = running
+	} else if strays[m.cfg.Self] {
+		best = nil
 	}
 	for _, node := range m.cfg.Nodes {
 		s := m.census.answers[node]
@@ -104,7 +109,7 @@ func (m *Member) newest() (*logImage, cluster.Node) {
 		if t := s.log.hard.GetTerm(); t > term || t == term && leader == "" {
 			term, leader = t, s.Leader
 		}
-		if compareLogs(s.log, best) > 0 {
+		if !strays[node] && (best == nil || compareLogs(s.log, best) > 0) {
 			best = s.log
 		}
 	}
@@ -143,6 +148,7 @@ func compareLogs(a, b *logImage) int {
 func (m *Member) toFollow() *logImage {
 	log, _ := m.newest()
 	var best *logImage
+	strays := m.strays()
 	for _, id := range log.voters() {
 		var theirs *logImage
 		if s := m.census.answers[m.names[id]]; id == m.id {
@@ -150,7 +156,7 @@ func (m *Member) toFollow() *logImage {
 		} else if s != nil {
 			theirs = s.log
 		}
-		if theirs != nil && (best == nil || compareLogs(theirs, best) > 0) {
+		if theirs != nil && !strays[m.names[id]] && (best == nil || compareLogs(theirs, best) > 0) {
 			best = theirs
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 )
 
 // A group is members on one simulated clock, for orders of events that random faults seldom reach.
@@ -63,7 +64,7 @@ func (g *group) start(name cluster.Node, fs *memfs.FS) *testNode {
 	n.Member, err = Open(Config{
 		Self: name, Site: g.site, Loop: n, Rand: rand.New(rand.NewPCG(raftID(name), uint64(g.now))), Log: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.Node, msg any) { g.send(name, to, msg) },
-		FS:   fs, Path: "ledger", MarkFS: memfs.New(), MarkPath: "mark", Machine: n, Intact: true,
+		FS:   fs, Path: "ledger", MarkFS: memfs.New(), MarkPath: "mark", Machine: n, Scratch: func() Machine { return new(testNode) }, Intact: true,
 		Admitted: func() {}, Elected: func() {},
 		Leased: func(clock.Time) { n.leases = append(n.leases, slices.Clone(n.entries)) },
 		Failed: func(err error) { require.NoError(g.t, err) },
@@ -73,6 +74,8 @@ func (g *group) start(name cluster.Node, fs *memfs.FS) *testNode {
 	n.Start()
 	return n
 }
+
+func (n *testNode) Ancestry() lineage.Log { return lineage.Log{} }
 
 // restart replaces a daemon with one that has its file, less the writes that were still waiting.
 func (n *testNode) restart() *testNode {

@@ -54,6 +54,21 @@ func (l *logImage) voters() []uint64 {
 	return slices.Compact(ids)
 }
 
+// replay applies the log up to an index to an unused machine.
+func (l *logImage) replay(scratch Machine, upTo uint64) error {
+	if err := scratch.Restore(l.snapshot.GetData()); err != nil {
+		return err
+	}
+	for _, e := range l.entries {
+		if e.GetIndex() <= upTo && e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
+			if err := scratch.Apply(e.GetIndex(), e.GetTerm(), e.Data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (l *logImage) records() [][]byte {
 	return appendRecords([][]byte{marshal([]byte{snapshotRecord}, l.snapshot)}, l.entries, l.hard)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 )
 
 const (
@@ -55,6 +56,7 @@ type Machine interface {
 	Apply(index, term uint64, entry []byte) error
 	Snapshot() (encode func() []byte) // which is called off the loop
 	Restore(snapshot []byte) error
+	Ancestry() lineage.Log
 }
 
 // Site is who may be in the group.
@@ -77,6 +79,7 @@ type Config struct {
 	FS      vfs.FS
 	Path    string
 	Machine Machine
+	Scratch func() Machine // returns an unused one
 
 	// SnapshotEvery is the number of entries between snapshots, or zero for the default.
 	SnapshotEvery uint64
@@ -135,6 +138,7 @@ type Member struct {
 	asked      clock.Time
 	leased     clock.Time
 	rivalry    rivalry
+	replayed   replayed
 	barriers   []raft.ReadState // confirmed, and waiting for their entries
 	handling   bool
 	beating    bool // Raft's clock has just ticked

@@ -131,17 +131,8 @@ func (m *Member) Replay(scratch Machine) error {
 		return errors.New("the ledger is no longer waiting for any node")
 	}
 	log, _ := m.newest()
-	if err := scratch.Restore(log.snapshot.GetData()); err != nil {
-		return err
-	}
-	for _, e := range log.entries {
-		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
-			if err := scratch.Apply(e.GetIndex(), e.GetTerm(), e.Data); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	_, last := log.last()
+	return log.replay(scratch, last)
 }
 
 // Force restarts the group from a snapshot, with only the survivors as voters (X5). Entries that only

@@ -190,7 +190,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 		return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
 	}
 	s.Index, s.justIssued = index, nil
-	t := &txn{State: s, by: b.By, term: term, now: b.Now}
+	t := &txn{State: s, by: b.By, daemon: b.Daemon, term: term, now: b.Now}
 	switch n := s.Nodes[b.By.Node]; {
 	case n.Health == Lost:
 	case b.Number == 0 && b.After == n.Joined && b.Daemon != n.Daemon:
@@ -201,7 +201,9 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 		}
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
-		t.agree()
+		if t.agree(); b.Cold {
+			t.branch()
+		}
 	case b.Daemon == n.Daemon && b.Number == n.Batch+1:
 		n.Batch++
 		s.Nodes[b.By.Node] = n

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
@@ -66,6 +68,10 @@ type State struct {
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
+
+	// Lineage has a branch for each start of the whole site, and Branched is when the last began.
+	Lineage  lineage.Lineage[lineage.Index] `cbor:",omitempty"`
+	Branched time.Time                      `cbor:",omitzero"`
 
 	speaks int // the version of this daemon
 

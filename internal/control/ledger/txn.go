@@ -14,6 +14,7 @@ type Command interface{ apply(*txn) error }
 type txn struct {
 	*State
 	by      cluster.Member // who proposed the entry
+	daemon  uint64         // of that node; random
 	term    uint64         // Raft's
 	now     time.Time      // by the proposer's clock
 	actor   string         // who asked for the command, if it is an Order

@@ -44,6 +44,9 @@ func (t *txn) agree() {
 	if t.Version = slices.Min(spoken); used && unguarded && t.Guarded() {
 		t.reviewUpgraded()
 	}
+	if len(t.Lineage) == 0 {
+		t.branch()
+	}
 	t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
 }
 

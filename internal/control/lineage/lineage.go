@@ -15,6 +15,7 @@ package lineage
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Kept is how many branches a lineage remembers.
@@ -109,4 +110,10 @@ func (c Copy[P]) Diverges(other Copy[P]) bool {
 		return len(from.Lineage) == 0 && len(a.Lineage) > 0 || from.Lineage.Judge(a.Lineage.Tip(), a.At) == Stray
 	}
 	return strays(c, other) && strays(other, c)
+}
+
+// A Log is a Copy of a log, with the time at which its last branch began.
+type Log struct {
+	Copy[Index]
+	Branched time.Time `cbor:",omitzero"`
 }

@@ -94,7 +94,7 @@ func (c *commit) write(r *Replica, s *store.Store) error {
 		next := c.stamp
 		next.Opened = max(next.Opened, ch.opened)
 		if ch.position != nil {
-			next.Position = *ch.position
+			next.Position, next.Branch = *ch.position, ch.branch
 		}
 		if !ch.mend && len(ch.blocks) > 0 || ch.position != nil && (!ch.opening || next.Position.Term.Epoch != next.Since.Term.Epoch) {
 			next.Since = next.Position

@@ -64,7 +64,7 @@ func (r *Replica) follow(from cluster.Member, a Append) {
 		if r.whole = a.Position != nil; r.whole {
 			s.tree = nil
 		}
-		r.enqueue(change{blocks: a.Blocks, position: a.Position, more: a.More, done: func() {
+		r.enqueue(change{blocks: a.Blocks, position: a.Position, branch: a.Branch, more: a.More, done: func() {
 			r.cfg.Send(from.Node, Appended{a.Session, a.Seq})
 		}})
 	}

@@ -52,7 +52,8 @@ type (
 		Seq      uint64
 		Blocks   []store.Block `cbor:"-"` // see Cargo
 		Position *store.Position
-		More     bool `cbor:",omitempty"` // as in Writer.Write
+		More     bool   `cbor:",omitempty"` // as in Writer.Write
+		Branch   uint64 `cbor:",omitempty"` // as in Role
 	}
 
 	// Appended says that a session is synced up to Seq.

@@ -288,7 +288,7 @@ func (l *peerConn) append(blocks []store.Block, more bool, done func()) {
 		s.position, l.w.shared = new(l.w.position), true
 	}
 	l.seq++
-	l.send(Append{l.session, l.seq, blocks, s.position, more})
+	l.send(Append{l.session, l.seq, blocks, s.position, more, l.w.role.Branch})
 	l.unacked, l.backlog = append(l.unacked, s), l.backlog+s.size
 }
 

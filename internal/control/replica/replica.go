@@ -135,6 +135,7 @@ type Replica struct {
 type change struct {
 	blocks   []store.Block
 	position *store.Position // nil leaves it as it is
+	branch   uint64          // of position
 	opened   cluster.Epoch
 	opening  bool // the first record of a term that this node leads
 	mend     bool // write a block only over a rotten copy of itself

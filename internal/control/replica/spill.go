@@ -52,7 +52,8 @@ type spill struct {
 
 type spilledWrite struct {
 	Position store.Position
-	Opening  bool `cbor:",omitempty"`
+	Branch   uint64 `cbor:",omitempty"`
+	Opening  bool   `cbor:",omitempty"`
 	Blocks   []store.Block
 }
 
@@ -166,7 +167,7 @@ func (r *Replica) spillAfterPosition(after store.Position) spill {
 			break
 		}
 		if c.position != nil {
-			s.Writes = append(s.Writes, spilledWrite{*c.position, c.opening, c.blocks})
+			s.Writes = append(s.Writes, spilledWrite{*c.position, c.branch, c.opening, c.blocks})
 		}
 	}
 	slices.Reverse(s.Writes)
@@ -277,7 +278,7 @@ func readSpills(files vfs.FS, dir string, at store.Position) (changes []change, 
 		found = append(found, spillFile{s.After, s.Writes[len(s.Writes)-1].Position, spillSize(data)})
 		for _, w := range s.Writes {
 			if w.Position.Compare(at) > 0 {
-				at, changes = w.Position, append(changes, change{blocks: w.Blocks, position: &w.Position, opening: w.Opening})
+				at, changes = w.Position, append(changes, change{blocks: w.Blocks, position: &w.Position, branch: w.Branch, opening: w.Opening})
 			}
 		}
 	}

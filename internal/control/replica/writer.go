@@ -34,6 +34,9 @@ type Peer struct {
 type Role struct {
 	Term store.Term
 
+	// Branch is stamped with each position, to tell the term from one of its name that a restore has undone (D10).
+	Branch uint64
+
 	// Standby makes writes wait for every peer that is keeping up, and for none that is not.
 	// Nothing is promised about them, and so the slowest peer sets the pace.
 	Standby bool
@@ -154,7 +157,7 @@ func (w *Writer) Write(blocks []store.Block, more bool, done func(error)) {
 	w.position.Seq++
 	position := w.position
 	w.writes = append(w.writes, write{position, w.r.cfg.Loop.Now(), done})
-	w.r.enqueue(change{blocks: blocks, position: &position, opening: position.Seq == 1 && len(blocks) == 0, more: more, done: func() {
+	w.r.enqueue(change{blocks: blocks, position: &position, branch: w.role.Branch, opening: position.Seq == 1 && len(blocks) == 0, more: more, done: func() {
 		w.synced = position
 		w.advance()
 	}})

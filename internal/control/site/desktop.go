@@ -178,7 +178,7 @@ func (d *desktop) syncWriter() {
 		if !ok || !d.held.Replica().Usable() || !d.held.Fits() || d.record.HostedBy(d.agent.cfg.Self) && !d.fitToHost() {
 			return
 		}
-		d.held.Replica().Lead(replica.Role{Term: term, Standby: standby, List: d.held.List}, func(err error) {
+		d.held.Replica().Lead(replica.Role{Term: term, Branch: d.agent.ledger.BranchOf(term), Standby: standby, List: d.held.List}, func(err error) {
 			if err == nil {
 				d.opened = term
 				d.reconcile()

@@ -25,6 +25,7 @@ type Read struct {
 type Reading struct {
 	Read
 	Position   store.Position
+	Branch     uint64     `cbor:",omitempty"`
 	Provenance Provenance `cbor:",omitzero"`
 
 	// At is by its sender's clock, and Heard is what that knows of the other replicas' (D9).
@@ -38,6 +39,7 @@ type failover struct {
 	began       clock.Time
 	positions   map[cluster.Member]store.Position
 	provenances map[cluster.Node]Provenance
+	strays      map[cluster.Node]bool // whose terms are not of the ledger's history
 
 	// A reading counts only if its clock has passed what each reader had heard as it first answered. One that is repeated has, unless its node has been put back.
 	heard, readAt chimes
@@ -48,14 +50,15 @@ func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unl
 func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
 	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.held.Replica() != nil && d.held.Replica().Idle() && d.held.ID() == d.record.Spec.ID {
-		a.Send(from, Reading{r, d.held.Replica().Stamp().Position, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
+		stamp := d.held.Replica().Stamp()
+		a.Send(from, Reading{r, stamp.Position, stamp.Branch, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
 	}
 }
 
 func (e *task) poll() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
-		*f = failover{read: readOf(e.record), began: e.agent.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, heard: chimes{}, readAt: chimes{}}
+		*f = failover{read: readOf(e.record), began: e.agent.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, strays: map[cluster.Node]bool{}, heard: chimes{}, readAt: chimes{}}
 	}
 	for _, r := range e.record.Replicas {
 		m := e.agent.ledger.Member(r.Node)
@@ -70,6 +73,7 @@ func (e *task) poll() {
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
 	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
 		e.failover.note(from, r)
+		e.failover.strays[from.Node] = e.agent.ledger.Disowns(r.Position.Term, r.Branch)
 		e.assign()
 	}
 }
@@ -108,6 +112,7 @@ func (e *task) assign() {
 		answered = others
 	}
 	answered = f.withoutStrays(rec, answered)
+	f.discountStray(rec, answered)
 	room := func(m cluster.Member) int64 {
 		if m.Node == rec.Heir {
 			return math.MaxInt64
@@ -133,6 +138,20 @@ func (f *failover) withoutStrays(rec *ledger.Desktop, answered []cluster.Member)
 	}
 	newest := f.positions[slices.MaxFunc(listed, func(a, b cluster.Member) int { return f.positions[a].Compare(f.positions[b]) })]
 	return slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return f.positions[m].Compare(newest) > 0 })
+}
+
+// discountStray takes a replica whose term is not of the ledger's history for an empty one, if all the others are sound (D10).
+// A term that had a write acknowledged is on two replicas. So if two are strays, or one may have been wiped, it is the ledger that is old.
+func (f *failover) discountStray(rec *ledger.Desktop, answered []cluster.Member) {
+	sound := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool { return f.strays[m.Node] || f.positions[m] == store.Position{} })
+	if len(sound) < ledger.Replication-1 || !slices.ContainsFunc(sound, func(m cluster.Member) bool { return f.positions[m].Compare(rec.Floor) >= 0 }) {
+		return
+	}
+	for _, m := range answered {
+		if f.strays[m.Node] {
+			f.positions[m] = store.Position{}
+		}
+	}
 }
 
 // readSpoiled reports whether a replica has been read, and shows that it has gone back.

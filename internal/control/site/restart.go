@@ -89,7 +89,7 @@ func (s *survey) plan() (*Recovery, error) {
 	case silentVoters == 0 && !s.agent.Bereft():
 		return nil, fmt.Errorf("every voter of site %s answers, so %w", s.agent.site(), ErrNoNeed)
 	}
-	scratch := ledger.New(ledger.Config{Self: s.agent.cfg.Self, Loop: s.agent.cfg.Loop, Changed: func([]string) {}})
+	scratch := s.agent.scratch()
 	if err := s.agent.member.Replay(scratch); err != nil {
 		return nil, err
 	}
@@ -97,6 +97,11 @@ func (s *survey) plan() (*Recovery, error) {
 		return slices.Contains(survivors, n) || scratch.LockedOut(n)
 	})
 	return &Recovery{ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, survivors, s.present, scratch.State}, nil
+}
+
+// scratch returns an empty ledger that follows no log.
+func (a *Agent) scratch() *ledger.Ledger {
+	return ledger.New(ledger.Config{Self: a.cfg.Self, Loop: a.cfg.Loop, Changed: func([]string) {}})
 }
 
 // Recover carries out a plan. The site has a quorum again after an election.

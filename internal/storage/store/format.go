@@ -5,9 +5,11 @@
 // One Append is one record of the newest, whose head lists the blocks and whose
 // body is their data. Integers are little-endian.
 //
-//	head  | version | needs | position | opened | since | entry | entry | ... |
-//	           1        4         24         8       24
-//	                        '-------- the stamp --------'
+//	head  | version | needs | position | opened | since | branch | entry | entry | ... |
+//	           1        4         24         8       24       8
+//	                        '------------ the stamp -------------'
+//
+// A head whose branch is zero leaves it out, and has version 3. Any other has version 4.
 //
 //	position, since | epoch | index | seq |
 //	                    8       8      8
@@ -37,9 +39,11 @@ import (
 )
 
 const (
-	version   = 3
-	headSize  = 61 // without the entries
+	version   = 4
+	headSize  = 69 // without the entries
 	entrySize = 46
+
+	branchlessVersion, branchlessSize = 3, 61
 )
 
 // ErrDamaged means that a store's synced metadata is bad or missing. The remedy is
@@ -74,11 +78,22 @@ type extent struct {
 
 func (e extent) end() int64 { return int64(e.offset) + int64(e.length) }
 
+// size returns the length of the head's encoding.
+func (h head) size() int {
+	if h.stamp.Branch == 0 {
+		return branchlessSize + len(h.entries)*entrySize
+	}
+	return headSize + len(h.entries)*entrySize
+}
+
 func (h head) encode() []byte {
-	b := append(make([]byte, 0, headSize+len(h.entries)*entrySize), version)
+	b := append(make([]byte, 0, h.size()), branchlessVersion)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.needs))
 	b = binary.LittleEndian.AppendUint64(appendPosition(b, h.stamp.Position), uint64(h.stamp.Opened))
-	b = appendPosition(b, h.stamp.Since)
+	if b = appendPosition(b, h.stamp.Since); h.stamp.Branch != 0 {
+		b[0] = version
+		b = binary.LittleEndian.AppendUint64(b, h.stamp.Branch)
+	}
 	for _, e := range h.entries {
 		b = binary.LittleEndian.AppendUint32(b, uint32(e.number))
 		b = binary.LittleEndian.AppendUint32(b, e.offset)
@@ -103,11 +118,13 @@ func positionAt(b []byte) Position {
 
 // decodeHead decodes a record of the given file.
 func decodeHead(file serial, r record.Record) (head, error) {
-	b := r.Head
-	if len(b) > 0 && b[0] != version {
-		return head{}, fmt.Errorf("the store has format version %d, and this program reads only %d", b[0], version)
+	b, fixed := r.Head, headSize
+	if len(b) > 0 && b[0] == branchlessVersion {
+		fixed = branchlessSize
+	} else if len(b) > 0 && b[0] != version {
+		return head{}, fmt.Errorf("the store has format version %d, and this program reads only %d and %d", b[0], branchlessVersion, version)
 	}
-	if len(b) < headSize || (len(b)-headSize)%entrySize != 0 {
+	if len(b) < fixed || (len(b)-fixed)%entrySize != 0 {
 		return head{}, fmt.Errorf("%w: a head of %d bytes", ErrDamaged, len(b))
 	}
 	h := head{
@@ -115,7 +132,10 @@ func decodeHead(file serial, r record.Record) (head, error) {
 		stamp:   Stamp{Position: positionAt(b[5:]), Opened: cluster.Epoch(binary.LittleEndian.Uint64(b[29:])), Since: positionAt(b[37:])},
 		entries: make([]entry, 0, len(b)/entrySize),
 	}
-	for b = b[headSize:]; len(b) > 0; b = b[entrySize:] {
+	if fixed == headSize {
+		h.stamp.Branch = binary.LittleEndian.Uint64(b[branchlessSize:])
+	}
+	for b = b[fixed:]; len(b) > 0; b = b[entrySize:] {
 		e := entry{
 			number: page.Number(binary.LittleEndian.Uint32(b)),
 			hash:   page.Hash(b[14:entrySize]),

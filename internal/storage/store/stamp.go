@@ -34,4 +34,5 @@ type Stamp struct {
 	Position Position
 	Opened   cluster.Epoch
 	Since    Position // the earliest of that epoch at which the content is known to have been the same
+	Branch   uint64   // tells the term of Position from others of that name
 }

@@ -70,11 +70,11 @@ func (s *Store) Append(blocks []Block, stamp Stamp) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	return s.change(func(newest *segment) error {
-		body := newest.End() + record.Overhead + headSize + int64(len(entries))*entrySize
+		h := head{stamp: stamp, entries: entries}
+		body := newest.End() + record.Overhead + int64(h.size())
 		if place(entries, newest.serial, body) > math.MaxUint32 {
 			return fmt.Errorf("segment %s is full", newest.path(s.dir))
 		}
-		h := head{stamp: stamp, entries: entries}
 		if err := newest.Append(h.encode(), data...); err != nil {
 			return err
 		}

@@ -336,3 +336,24 @@ func TestReadersSeeWholeAppendsDuringCompaction(t *testing.T) {
 	put(t, s)
 	require.Greater(t, s.segments[0].last, segmentID(10))
 }
+
+func TestRecordsWithAndWithoutABranchShareAStore(t *testing.T) {
+	fs := memfs.New()
+	s := openSmall(t, fs)
+	for i := range uint64(200) {
+		block, stamp := blockOf(page.Number(i%7), rawContent), Stamp{Position: Position{Seq: i + 1}, Branch: i % 3 << 60}
+		require.NoError(t, s.Append([]Block{block}, stamp))
+		require.NoError(t, s.Sync())
+		for s.Untidy() {
+			_, err := s.Tidy()
+			require.NoError(t, err)
+		}
+		require.NoError(t, s.Close())
+		s = openSmall(t, fs)
+		require.Equal(t, stamp, s.Stamp())
+		got, err := s.Get([]page.Number{block.Number})
+		require.NoError(t, err)
+		require.Equal(t, []Block{block}, got)
+	}
+	require.EqualValues(t, 3, head{}.encode()[0], "which a release that knows of no branches reads")
+}

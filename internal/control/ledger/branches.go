@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A site cannot tell a power cut from a restore, after which it uses its indexes and terms again.
+// So each start of the whole site begins a branch of the ledger's lineage, by which a log or a replica from a history that was undone is known (L5, D10).
+
+// branchID returns an ID for the branch that follows a tip. All nodes draw the same one, and no other history does.
+func (t *txn) branchID(name string, tip lineage.ID) lineage.ID {
+	sum := sha256.Sum256(fmt.Append(nil, t.daemon, t.now.UnixNano(), t.Index, tip, name))
+	return lineage.ID(binary.LittleEndian.Uint64(sum[:]) | 1)
+}
+
+// branch makes the present entry the first of a new branch of the ledger.
+func (t *txn) branch() {
+	if t.Version >= Version4 {
+		t.Lineage, t.Branched = t.Lineage.Fork(t.branchID("", t.Lineage.Tip()), lineage.Index(t.Index-1)), t.now
+	}
+}
+
+// Ancestry says where the state comes from, for a census.
+func (s *State) Ancestry() lineage.Log {
+	return lineage.Log{Copy: lineage.Copy[lineage.Index]{Lineage: s.Lineage, At: lineage.Index(s.Index)}, Branched: s.Branched}
+}
+
+// BranchOf returns the branch on which the ledger gave a term out, for the stamps of its writes.
+func (s *State) BranchOf(term store.Term) uint64 {
+	return uint64(s.Lineage.BranchAt(lineage.Index(term.Index)))
+}
+
+// Disowns reports whether a replica was last written in a term that is not of this ledger's history.
+func (s *State) Disowns(term store.Term, branch uint64) bool {
+	return s.Lineage.Judge(lineage.ID(branch), lineage.Index(term.Index)) == lineage.Stray
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+)
+
+// undoesTuesday restores the desktop's site to Monday, and returns the backups of the history that this undoes.
+// That has restarted so many times, and is longer than the one that follows.
+func (s stage) undoesTuesday(restarts int) (tuesday map[*node]*memfs.FS) {
+	monday := s.backsUp()
+	for range restarts {
+		s.reboots(func(*node) {})
+	}
+	s.keepsWriting(3 * soon)
+	if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
+		s.checkpoints()
+	}
+	tuesday, deaf := s.backups(), lose[site.NameList](s)
+	clear(s.listings)
+	monday()
+	deaf.stop()
+	s.rest()
+	return tuesday
+}
+
+// The world fails a boot that lacks a write which was acknowledged since the restore.
+func TestASiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
+	for name, part := range map[string]string{"its data folder": dataDir, "its replicas": desktopsDir, "its ledger": ledgerFile} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, 3**plays, func(s stage) {
+				tuesday, stray := s.undoesTuesday(s.rand.IntN(4)), pick(s.world, s.site("a")...)
+				s.reboots(func(n *node) {
+					if n == stray {
+						n.fs.SetHook(nil)
+						s.copyBack(n.fs, tuesday[n], part)
+					}
+				})
+				s.rest()
+				s.reboots(func(*node) {})
+				s.d.remove()
+			})
+		})
+	}
+}
+
+func TestAHostThatRebootsAsItsPeerIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
+	playOn(t, withStandbys, 3**plays, func(s stage) {
+		tuesday, host := s.undoesTuesday(s.rand.IntN(4)), s.runsOn("a", 0)
+		stray := pick(s.world, others(s.site("a"), host)...)
+		s.stormy = true
+		stray.crashOnto(tuesday[stray])
+		host.crash()
+		s.heal()
+		s.failsOver("a")
+		s.keepsWriting(time.Second)
+		s.d.remove()
+	})
+}
+
+// The clocks make Tuesday's branch look like the later one.
+func TestTwoLedgersOutvoteOneThatARestoreUndidWhateverTheirClocksSay(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		monday := s.backsUp()
+		s.reboots(func(n *node) { n.skew = time.Hour })
+		s.keepsWriting(3 * soon)
+		s.reboots(func(*node) {})
+		tuesday, stray := s.backups(), pick(s.world, s.site("a")...)
+		for _, n := range s.site("a") {
+			n.skew = 0
+		}
+		clear(s.listings)
+		monday()
+		s.rest()
+		s.reboots(func(n *node) {
+			if n == stray {
+				n.fs = tuesday[n]
+			}
+		})
+		s.d.remove()
+	})
+}
