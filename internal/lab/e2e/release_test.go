@@ -22,8 +22,13 @@ func lastReleaseBinary(t *testing.T) string {
 	if *upgradeFrom != "" {
 		return *upgradeFrom
 	}
+	return releaseBinary(t, lastRelease)
+}
+
+// releaseBinary builds an archived release.
+func releaseBinary(t *testing.T, archive string) string {
 	source := t.TempDir()
-	runIn(t, ".", "tar", "-xzf", lastRelease, "-C", source)
+	runIn(t, ".", "tar", "-xzf", archive, "-C", source)
 	return buildDriftdesk(t, source)
 }
 

@@ -47,23 +47,26 @@ func TestRestartingEveryDaemonOnANewBinaryRebootsNoDesktop(t *testing.T) {
 
 func TestAnUpgradeFromTheLastReleaseRebootsNoDesktop(t *testing.T) {
 	w := upgrade(t, lastReleaseBinary(t))
-	w.eventually(func(c *assert.CollectT) {
-		assert.Equal(c, 3, strings.Count(w.must("events", "--action", "site.upgraded"), fmt.Sprint("to protocol version ", wan.Version)))
-	})
+	w.upgraded()
 	w.must("operator", "issue", "bea", "--role", "admin", "--out", filepath.Join(w.dir, "bea.toml"), "--client", filepath.Join(w.dir, earlierAdmin))
 }
 
 // earlierAdmin is the client file of an admin whom the old binary has given a credential.
 const earlierAdmin = "ada.toml"
 
-// upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
-func upgrade(t *testing.T, from string) *world {
+// onOldBinary starts a cluster. Daemons that start after install is called run the present source.
+func onOldBinary(t *testing.T, from string) (w *world, install func()) {
 	installed, built := filepath.Join(t.TempDir(), "driftdesk"), buildDriftdesk(t, repository)
 	old, err := os.ReadFile(from)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(installed, old, 0o700))
+	w = newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
+	return w, func() { require.NoError(t, os.Rename(built, installed)) } // as a package manager does
+}
 
-	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
+// upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
+func upgrade(t *testing.T, from string) *world {
+	w, install := onOldBinary(t, from)
 	var desktops []*desktop
 	for i := range 6 {
 		desktops = append(desktops, w.boot(fmt.Sprint("d", i), light()))
@@ -84,7 +87,7 @@ func upgrade(t *testing.T, from string) *world {
 	for _, d := range desktops[4:] {
 		commuters.Go(func() { d.commute(ctx, &arrivals) })
 	}
-	require.NoError(t, os.Rename(built, installed)) // as a package manager does
+	install()
 	for _, node := range w.Nodes("") {
 		w.restart(node)
 		disk.scribble()
@@ -119,13 +122,9 @@ func (w *world) restart(node cluster.Node) {
 }
 
 func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
-	installed, built := filepath.Join(t.TempDir(), "driftdesk"), buildDriftdesk(t, repository)
-	old, err := os.ReadFile(lastReleaseBinary(t))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(installed, old, 0o700))
-	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
+	w, install := onOldBinary(t, lastReleaseBinary(t))
 	bob, want := w.idle("bob"), baseImage(baseKey)
-	require.NoError(t, os.Rename(built, installed))
+	install()
 	for _, node := range w.Nodes(north) {
 		w.restart(node)
 	}
@@ -137,4 +136,33 @@ func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
 	w.must("desktop", "start", "bob")
 	move(bob, south)
 	bob.open(want).compare()
+}
+
+// The two cannot run side by side. The old release's admins have no keys yet.
+func TestAClusterOfTheReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
+	w, install := onOldBinary(t, releaseBinary(t, "testdata/release/cf2d4c0.tar.gz"))
+	disk := w.idle("bob").open(baseImage(baseKey))
+	disk.scribble()
+	ada := filepath.Join(w.dir, earlierAdmin)
+	w.must("operator", "issue", "ada", "--role", "admin", "--out", ada)
+	install()
+	w.hit(w.Kill, w.Nodes("")...)()
+	w.whole()
+
+	w.upgraded()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.must("events", "--action", "operator.keyed", "--client", ada), "can now sign")
+	})
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, disk.show().GetState())
+	})
+	move(disk.desktop, south)
+	disk.open(disk.want).compare()
+}
+
+// upgraded waits until every site is in the present version.
+func (w *world) upgraded() {
+	w.eventually(func(c *assert.CollectT) {
+		assert.Equal(c, 3, strings.Count(w.must("events", "--action", "site.upgraded"), fmt.Sprint("to protocol version ", wan.Version)))
+	})
 }
