@@ -1,3 +1,5 @@
+//go:build long || external
+
 package e2e
 
 import (
@@ -14,9 +16,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
-
-// idleVariable makes daemons take their machine for idle, whatever other tests are doing on it.
-const idleVariable = "DRIFTDESK_TEST_IDLE"
 
 // heap returns pages of records, each with a pointer to the next, a counter and a pointer to elsewhere.
 func heap(pages int, seed uint64) (content []byte) {

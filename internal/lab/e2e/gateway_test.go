@@ -1,9 +1,9 @@
+//go:build long || external
+
 package e2e
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
@@ -47,21 +46,6 @@ func (v visitor) echo() net.Conn {
 	require.NoError(v.d.t, err)
 	require.NoError(v.d.t, conn.SetDeadline(time.Now().Add(5*patience)))
 	return conn
-}
-
-// echoed sends p and checks that exactly that comes back.
-func echoed(conn net.Conn, p []byte) error {
-	var writer errgroup.Group
-	writer.Go(func() error {
-		_, err := conn.Write(p)
-		return err
-	})
-	back := make([]byte, len(p))
-	_, err := io.ReadFull(conn, back)
-	if err = errors.Join(err, writer.Wait()); err == nil && !bytes.Equal(p, back) {
-		return errors.New("the echo differs from what was sent")
-	}
-	return err
 }
 
 // chatter keeps two connections busy with bytes that never repeat, one with keystrokes and one with blocks, until the

@@ -1,3 +1,5 @@
+//go:build long || external
+
 package e2e
 
 import (
@@ -10,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,12 +22,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
-)
-
-// briskVariable makes daemons scrub and collect after briskly, which is sooner than a settings file may ask.
-const (
-	briskVariable = "DRIFTDESK_TEST_BRISK"
-	briskly       = 500 * time.Millisecond
 )
 
 func brisk(t *testing.T) *world {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -19,6 +20,15 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
 )
+
+// briskVariable makes daemons scrub and collect after briskly, which is sooner than a settings file may ask.
+const (
+	briskVariable = "DRIFTDESK_TEST_BRISK"
+	briskly       = 500 * time.Millisecond
+)
+
+// idleVariable makes daemons take their machine for idle, whatever other tests are doing on it.
+const idleVariable = "DRIFTDESK_TEST_IDLE"
 
 // TestMain is also the driftdesk command, so that the race detector covers every process.
 func TestMain(m *testing.M) {

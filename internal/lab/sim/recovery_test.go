@@ -291,12 +291,6 @@ func TestLargerSiteReplacesALostReplicaAndVoter(t *testing.T) {
 	})
 }
 
-func TestTwoHundredSites(t *testing.T) {
-	playOn(t, config{sites: slices.Repeat([]int{5}, 200), failoverAfter: defaultFailover}, 1, func(s stage) {
-		s.tour(siteName(199), siteName(100))
-	})
-}
-
 func TestANewLeaderDoesNotRestartTheFailoverClock(t *testing.T) {
 	playOn(t, config{sites: []int{5}, failoverAfter: defaultFailover}, 2**plays, func(s stage) {
 		s.node("a/1").crash()

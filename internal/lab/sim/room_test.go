@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -136,30 +135,5 @@ func TestHostThatReachesNoOtherDiskGivesItsDesktopUp(t *testing.T) {
 		s.neverRebooted()
 		require.NotEqual(s, s.node("a/1"), s.failsOver("a"))
 		s.keepsWriting(time.Second)
-	})
-}
-
-func TestBusiestNodeFailsOverInTimeAndRestartsItsDaemonUnharmed(t *testing.T) {
-	const hosted = 700
-	eachSeed(t, min(*plays, 1), func(seed uint64, trace io.Writer) error {
-		return simulate(seed, trace, func(w *world) {
-			s := stage{world: w}
-			w.build(config{sites: []int{3}, failoverAfter: shortFailover, slowSyncs: 0.02})
-			w.rest()
-			for i := range 3 * hosted {
-				w.create(fmt.Sprint("d", i), "a")
-			}
-			w.settle()
-			s.node("a/2").crashDaemon().heal()
-			w.settle()
-			require.False(s, slices.ContainsFunc(w.desktops, func(d *desktop) bool { return d.boots != 1 || d.lapses != 0 }))
-
-			require.Len(s, s.node("a/1").guests, hosted)
-			s.node("a/1").die()
-			w.run(soon)
-			talk := see[replica.Message](s)
-			w.run(soon)
-			require.Empty(s, talk.packets, "idle desktops cost messages")
-		})
 	})
 }

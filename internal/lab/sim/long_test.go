@@ -1,0 +1,5 @@
+//go:build (long || external) && !race
+
+package sim
+
+func init() { *seeds, *plays = 200, 4 }
