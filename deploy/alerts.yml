@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.site }} run badly ({{ $labels.cause }}). Run 'driftdesk status'."
+      - alert: DriftdeskPathCut
+        expr: sum by (site) (driftdesk_site_detoured_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.site }} reach some node only through another. Run 'driftdesk status'."
       - alert: DriftdeskFailoverStuck
         expr: sum by (site) (driftdesk_site_recovering_desktops) > 0
         for: 2m

@@ -31,7 +31,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/resolve"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
@@ -51,6 +50,9 @@ type Config struct {
 	Maintainer *depot.Maintainer
 	Guests     map[string]guest.Driver
 	Log        *slog.Logger
+
+	// Dial connects to another node's API.
+	Dial client.Dialer
 
 	// Notes is a folder for the events that the ledger has yet to record.
 	Notes string
@@ -111,7 +113,7 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), resolve.System.Dial)}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial)}
 	defer s.peers.Close()
 	s.recordNotes()
 	keys := s.newKeying(ctx)

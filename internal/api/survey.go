@@ -66,6 +66,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if n.Ailment.Cause != "" && n.Health <= ledger.Down {
 			alarm("%s %s; %s", node, n.Ailment.Describe(), remedy(state, node))
 		}
+		if len(n.Detours) > 0 && n.Health == ledger.Up {
+			alarm("%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
+		}
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}

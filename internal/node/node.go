@@ -208,6 +208,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
+	g.Go(func() error { return n.watchDetours(ctx) })
 	g.Go(func() error { return n.awaitStragglers(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
@@ -236,7 +237,7 @@ func (n *node) run(ctx context.Context) error {
 			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load,
+			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {

@@ -43,6 +43,7 @@ var commands = wire.NewUnion(map[byte]any{
 	130: Adopt{}, 131: Recover{}, 132: Reregister{}, 133: LoseSilentNode{}, 134: LoseSilentSite{}, 135: EndDoubt{}, 136: Permit{},
 	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
 	180: OweMismatch{}, 181: MismatchDelivered{},
+	195: SetDetours{},
 })
 
 // A batch is one entry of the log. A daemon's first batch joins the site, and each later one is

@@ -43,6 +43,8 @@ type Node struct {
 
 	// Unable says why it cannot run each kind of guest that it cannot. The map is replaced, never changed.
 	Unable map[string]string `cbor:",omitempty"`
+
+	Detours []string `cbor:",omitempty"` // as in SetDetours; replaced, never changed
 }
 
 // Member returns a node in its present incarnation.

@@ -72,6 +72,45 @@ func (n *Network) CutOneWay(from, to cluster.Site) (Undo, error) {
 	return n.drop(w)
 }
 
+// CutNode drops what a node sends to another node or to a site, and with in, what it receives from there instead. Both still reach all the others.
+func (n *Network) CutNode(node cluster.Node, from string, in bool) (Undo, error) {
+	h, err := n.host(node)
+	if err != nil {
+		return nil, err
+	}
+	var far *net.IPNet
+	near := netlink.NewIPNet(h.addr.AsSlice())
+	other, isNode := n.hosts[cluster.Node(from)]
+	if isNode {
+		far = netlink.NewIPNet(other.addr.AsSlice())
+	} else if s, err := n.site(cluster.Site(from)); err == nil {
+		far = s.subnet()
+	} else {
+		return nil, err
+	}
+	w := way{near, far}
+	if in {
+		w, h, other = way{far, near}, other, h
+	}
+	if !isNode || cluster.Node(from).Site() != node.Site() {
+		return n.drop(w)
+	}
+	// Neighbours' packets cross no router, so they are sent to a hardware address that nobody has.
+	return n.block(fmt.Sprint(w.from, " to ", w.to), func(blocked bool) error {
+		to := mac(other.addr)
+		if blocked {
+			to[1] = 0xff
+		}
+		return h.namespace.do(func() error {
+			device, err := netlink.LinkByName("eth0")
+			if err != nil {
+				return err
+			}
+			return netlink.NeighSet(&netlink.Neigh{LinkIndex: device.Attrs().Index, State: netlink.NUD_PERMANENT, IP: other.addr.AsSlice(), HardwareAddr: to})
+		})
+	})
+}
+
 // A way is the traffic from one range of addresses to another.
 type way struct{ from, to *net.IPNet }
 

@@ -101,7 +101,7 @@ func (t *Transport) burst(ctx context.Context, to *peer, payload []byte, s sched
 	defer encoder.Wait()
 	encoder.Go(func() { _, _ = parity() })
 
-	message, prefix := to.sealer.nextMessage(), s.encode()
+	message, prefix, via := to.sealer.nextMessage(), s.encode(), to.way.use().via
 	send := func(i int) error {
 		var shard []byte
 		if i < s.dataShards() {
@@ -111,7 +111,8 @@ func (t *Transport) burst(ctx context.Context, to *peer, payload []byte, s sched
 		} else {
 			return err
 		}
-		return t.writePacket(ctx, to, to.sealer.seal(kindShard, message, i, prefix, shard))
+		hop, packet := to.through(via, to.sealer.seal(kindShard, message, i, prefix, shard))
+		return t.writePacket(ctx, hop, packet)
 	}
 	var err error
 	select {

@@ -28,6 +28,8 @@ var ErrSilent = errors.New("the peer has gone silent")
 type Conn struct {
 	net.Conn // the TLS connection
 	tcp      *net.TCPConn
+	way      *way            // nil unless this end dialled a node
+	leg      *leg            // of the way, that it took
 	ctx      context.Context // ends, with the reason, when the connection is closed
 	cancel   context.CancelCauseFunc
 	peer     atomic.Pointer[cluster.Node] // once it has proved itself
@@ -41,19 +43,35 @@ type Stats struct {
 	RTT, MinRTT time.Duration
 }
 
-// adopt takes charge of a TCP connection, and shakes hands as the side that wrap makes it.
-// It closes the connection if that fails.
-func (t *Transport) adopt(ctx context.Context, tcp *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, tls.ConnectionState, error) {
-	_ = control(tcp, useBBR) // Listen has reported the failure
-	config.DynamicRecordSizingDisabled = true
-	secure := wrap(tcp, config)
-	c := &Conn{Conn: secure, tcp: tcp}
-	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
-	err := net.ErrClosed
-	if t.spawn(func() { c.watch(t.silence, t.config.Roster) }) {
-		err = secure.HandshakeContext(ctx)
+// watched takes charge of a pipe, which is read and written through conn.
+func (t *Transport) watched(p pipe, conn net.Conn) (*Conn, error) {
+	_ = control(p.tcp, useBBR) // Listen has reported the failure
+	c := &Conn{Conn: conn, tcp: p.tcp, way: p.way, leg: p.leg}
+	if outer, tunnelled := p.Conn.(*Conn); tunnelled {
+		c.ctx, c.cancel = outer.ctx, outer.cancel
+	} else {
+		c.ctx, c.cancel = context.WithCancelCause(t.ctx)
 	}
+	if !t.spawn(func() { c.watch(t.silence, t.config.Roster) }) {
+		c.Close()
+		return nil, net.ErrClosed
+	}
+	return c, nil
+}
+
+// astray reports whether the connection takes a way that has since been left.
+func (c *Conn) astray() bool { return c.leg != nil && c.leg.ctx.Err() != nil }
+
+// adopt takes charge of a pipe, and shakes hands as the side that wrap makes it.
+// It closes the connection if that fails.
+func (t *Transport) adopt(ctx context.Context, p pipe, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, tls.ConnectionState, error) {
+	config.DynamicRecordSizingDisabled = true
+	secure := wrap(p.Conn, config)
+	c, err := t.watched(p, secure)
 	if err != nil {
+		return nil, tls.ConnectionState{}, err
+	}
+	if err := secure.HandshakeContext(ctx); err != nil {
 		c.Close()
 		return nil, tls.ConnectionState{}, err
 	}
@@ -149,11 +167,16 @@ func (c *Conn) Stats() (Stats, error) {
 	if err != nil {
 		return Stats{}, err
 	}
-	return Stats{
+	stats := Stats{
 		Delivered: int64(info.Delivered) * int64(info.Snd_mss),
 		RTT:       time.Duration(info.Rtt) * time.Microsecond,
 		MinRTT:    time.Duration(info.Min_rtt) * time.Microsecond,
-	}, nil
+	}
+	if c.leg != nil && c.leg.via != nil { // the kernel sees only as far as the third node
+		latest, least := c.way.roundTrips()
+		stats.RTT, stats.MinRTT = max(stats.RTT, latest), max(stats.MinRTT, least)
+	}
+	return stats, nil
 }
 
 func (c *Conn) info() (info *unix.TCPInfo, err error) {

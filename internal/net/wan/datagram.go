@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
@@ -26,12 +27,12 @@ func (t *Transport) sendDatagram(to *peer, relays []*peer, payload []byte) {
 	if l.dataShards() > 1 {
 		l = l.withParity(usualLossRun)
 	}
-	message, prefix, recipient := to.sealer.nextMessage(), l.encode(), to.Tag()
+	message, prefix, thirds := to.sealer.nextMessage(), l.encode(), slices.Insert(relays, 0, to.way.use().via)
 	send := func(index int, shard []byte) {
 		packet := to.sealer.seal(kindShard, message, index, prefix, shard)
-		to.packets.push(packet)
-		for _, relay := range relays {
-			relay.packets.push(relay.sealer.seal(kindRelay, relay.sealer.nextMessage(), 0, recipient[:], packet))
+		for _, third := range thirds {
+			hop, wrapped := to.through(third, packet)
+			hop.packets.push(wrapped)
 		}
 	}
 	for i := range l.dataShards() {
@@ -139,6 +140,7 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 	case kindShard:
 		message, done, err := r.add(h, body, &from.replays, now)
 		if done {
+			from.way.tell((*detour.Finder).Heard)
 			t.config.Receive(from.Node, message)
 		}
 		return err
@@ -150,6 +152,7 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 	case kindAnswer:
 		if len(body) == answerSize && from.replays.admit(h.message) {
 			from.route.answered(runID(body))
+			from.way.answered(runID(body))
 		}
 		return nil
 	default:

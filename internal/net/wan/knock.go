@@ -11,12 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 )
 
-// A knock's body is a number of 12 bytes and any padding. Its answer goes to wherever it came from,
+// A knock's body is a number of 12 bytes and any padding. Its answer goes back the way that it came,
 // and has that number and the time in nanoseconds since 1970. So it is never the longer of the two.
 const (
 	answerSize = len(runID{}) + 8
@@ -68,10 +69,23 @@ func Knock(ctx context.Context, identity *pki.Identity, to cluster.Contact, full
 	return 0, ErrNoAnswer
 }
 
+func (p *peer) knock(number runID) []byte {
+	return p.sealer.seal(kindKnock, p.sealer.nextMessage(), 0, number[:], make([]byte, answerSize-len(number)))
+}
+
 func (t *Transport) answerKnock(p *peer, at udp.Path, body []byte, now time.Time) error {
 	if len(body) < answerSize {
 		return errors.New("the knock is too short")
 	}
 	answer := p.sealer.seal(kindAnswer, p.sealer.nextMessage(), 0, body[:len(runID{})], binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
+	if third, _ := t.thirdOf(runID(body)); third.Node != "" {
+		p.way.tell((*detour.Finder).Sought)
+		via, err := t.peer(third.Node)
+		if err == nil {
+			_, wrapped := p.through(via, answer)
+			via.packets.push(wrapped)
+		}
+		return err
+	}
 	return udp.Answer(t.udp, answer, at)
 }

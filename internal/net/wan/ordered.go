@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 )
 
 const (
@@ -44,7 +44,7 @@ var orderedLanes = map[Lane]laneSpec{
 // What a connection has not delivered when it breaks is lost, and never sent again.
 type orderedLane struct {
 	t       *Transport
-	peer    cluster.Contact
+	peer    *peer
 	purpose string
 	largest int64 // message
 
@@ -61,7 +61,7 @@ type laneConn struct {
 	wrote  chan struct{} // wakes replaceWhenStalled
 }
 
-func newOrderedLane(t *Transport, peer cluster.Contact, lane Lane) *orderedLane {
+func newOrderedLane(t *Transport, peer *peer, lane Lane) *orderedLane {
 	spec := orderedLanes[lane]
 	l := &orderedLane{t: t, peer: peer, purpose: spec.purpose, largest: t.largest(peer.Node, lane)}
 	l.outbox = &outbox{limit: spec.queueBytes, spawn: t.spawn, write: l.write}
@@ -70,6 +70,9 @@ func newOrderedLane(t *Transport, peer cluster.Contact, lane Lane) *orderedLane 
 
 // write sends a batch or drops it. A peer that is out of reach so holds no backlog of stale messages.
 func (l *orderedLane) write(batch [][]byte) {
+	if l.peer.way.use(); l.out != nil && l.out.astray() {
+		l.out.Close()
+	}
 	if l.out == nil || l.out.ctx.Err() != nil {
 		if err := l.open(); err != nil {
 			l.t.warn("cannot reach a node", "error", err)
@@ -131,7 +134,9 @@ func (l *orderedLane) replaceWhenStalled(c *laneConn) {
 			acked, since = info.Bytes_acked, time.Now()
 		case !stuck(info, acked):
 			acked, since = info.Bytes_acked, time.Now()
-		case time.Since(since) >= l.t.stall+2*time.Duration(info.Rtt)*time.Microsecond && l.peerAnswers(c.ctx):
+		case c.astray():
+			c.abort(errors.New("its way has been left"))
+		case time.Since(since) >= l.t.stall+2*time.Duration(info.Rtt)*time.Microsecond && l.peerAnswers(c.Conn):
 			if info, err := c.info(); err == nil && stuck(info, acked) {
 				c.abort(errors.New("stalled"))
 			}
@@ -150,10 +155,12 @@ func stuck(info *unix.TCPInfo, acked uint64) bool {
 	return info.Unacked > 0 || info.Probes > 0
 }
 
-func (l *orderedLane) peerAnswers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, laneDialTimeout)
+// peerAnswers tries the way that the connection takes, for as long as that is the chosen one.
+func (l *orderedLane) peerAnswers(c *Conn) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, laneDialTimeout)
 	defer cancel()
-	conn, err := l.t.connect(ctx, l.peer.Address, laneRedial)
+	l.peer.way.tell((*detour.Finder).Dial)
+	conn, err := l.t.reachBy(ctx, l.peer, c.leg, peerPort, laneRedial)
 	if err == nil {
 		conn.Close()
 	}

@@ -2,7 +2,9 @@ package wan
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,7 @@ type peer struct {
 	refused   atomic.Int64 // when it was last refused for that, as a clock.Time
 	relayTurn atomic.Uint32
 	route     route
+	way       *way
 }
 
 // peer returns a node that is in the roster now.
@@ -39,6 +42,12 @@ func (t *Transport) peer(node cluster.Node) (*peer, error) {
 		return nil, removedError(node)
 	}
 	return nil, fmt.Errorf("node %q is not in the roster", node)
+}
+
+func (t *Transport) allPeers() []*peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Values(t.peers))
 }
 
 func removedError(node cluster.Node) error {
@@ -56,10 +65,11 @@ func (t *Transport) peerAt(contact cluster.Contact) (*peer, error) {
 		return nil, fmt.Errorf("derive the datagram keys for %s: %w", contact.Node, err)
 	}
 	p := &peer{Contact: contact, sealer: sealer, lanes: map[Lane]*orderedLane{}, turn: make(chan struct{}, 1), farewells: rate.Sometimes{Interval: time.Second}}
+	p.way = newWay(t, p)
 	p.relayTurn.Store(rand.Uint32())
 	p.packets = &outbox{limit: datagramQueueBytes, spawn: t.spawn, write: func(packets [][]byte) { t.writePackets(p, packets) }}
 	for lane := range orderedLanes {
-		p.lanes[lane] = newOrderedLane(t, contact, lane)
+		p.lanes[lane] = newOrderedLane(t, p, lane)
 	}
 	t.peers[contact.Node] = p
 	return p, nil

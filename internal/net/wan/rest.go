@@ -27,7 +27,7 @@ func (c *Conn) Wake() error {
 	if err != nil {
 		return err
 	}
-	if info.State != unix.BPF_TCP_ESTABLISHED {
+	if info.State != unix.BPF_TCP_ESTABLISHED || c.astray() {
 		return errEndedAtRest
 	}
 	return c.explain(c.tcp.SetKeepAliveConfig(keepAlive))

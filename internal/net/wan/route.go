@@ -74,9 +74,7 @@ func (t *Transport) writePacket(ctx context.Context, p *peer, packet []byte) err
 	}
 	to, probe := p.route.choose(all, time.Now())
 	for i := 0; probe && i < len(to); i++ {
-		number := knockNumber(to[i])
-		knock := p.sealer.seal(kindKnock, p.sealer.nextMessage(), 0, number[:], make([]byte, answerSize-len(number)))
-		_, _ = t.udp.WriteToUDPAddrPort(knock, to[i]) // an address that cannot be written to does not answer
+		_, _ = t.udp.WriteToUDPAddrPort(p.knock(knockNumber(to[i])), to[i]) // an address that cannot be written to does not answer
 	}
 	return resolve.WriteToAll(t.udp, packet, to)
 }

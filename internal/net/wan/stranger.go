@@ -21,5 +21,5 @@ func (t *Transport) noteStranger(at netip.AddrPort) {
 func (t *Transport) DialStranger(ctx context.Context, at netip.AddrPort, service string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	return t.dial(ctx, cluster.Contact{Address: at.String()}, streamPurpose+service, streamRedial)
+	return t.dialDirectly(ctx, cluster.Contact{Address: at.String()}, streamPurpose+service, streamRedial)
 }

@@ -54,7 +54,7 @@ func (t *Transport) Dial(ctx context.Context, to cluster.Node, service string) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := t.dial(ctx, p.Contact, streamPurpose+service, streamRedial)
+	conn, err := t.dial(ctx, p, streamPurpose+service, streamRedial)
 	if err != nil {
 		return nil, err
 	}
@@ -68,14 +68,27 @@ func (c *Conn) limitUnsent() error {
 	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 }
 
-// dial takes any node that has not been removed if the contact names none.
-func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
+func (t *Transport) dial(ctx context.Context, to *peer, purpose string, redial time.Duration) (*Conn, error) {
+	p, err := t.reach(ctx, to, peerPort, redial)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
+	}
+	return t.greet(ctx, p, to.Contact, purpose)
+}
+
+// dialDirectly takes no detour. It takes any node that has not been removed if the contact names none.
+func (t *Transport) dialDirectly(ctx context.Context, to cluster.Contact, purpose string, redial time.Duration) (*Conn, error) {
 	tcp, err := t.connect(ctx, to.Address, redial)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
 	}
+	return t.greet(ctx, pipe{Conn: tcp, tcp: tcp}, to, purpose)
+}
+
+// greet is the dialling end of the handshake.
+func (t *Transport) greet(ctx context.Context, p pipe, to cluster.Contact, purpose string) (*Conn, error) {
 	if to.Node.Site() == t.self.Site() {
-		shortenTimeouts(tcp)
+		shortenTimeouts(p.tcp)
 	}
 	config := t.config.Identity.PeerTLS(func(node cluster.Node) error {
 		if to.Node == "" && t.config.Roster.Removed(node) {
@@ -86,7 +99,7 @@ func (t *Transport) dial(ctx context.Context, to cluster.Contact, purpose string
 		return nil
 	})
 	config.NextProtos = t.protocols(purpose)
-	conn, state, err := t.adopt(ctx, tcp, tls.Client, config)
+	conn, state, err := t.adopt(ctx, p, tls.Client, config)
 	if err == nil {
 		_, err = t.agree(ctx, conn, state)
 	}
@@ -127,7 +140,7 @@ func (t *Transport) serve(tcp *net.TCPConn, serial uint64) {
 	config.NextProtos = t.protocols(slices.Sorted(maps.Keys(handlers))...)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	leave, _ := t.strangers.Take(places.Neighbourhood(tcp.RemoteAddr().String()), cancel)
-	conn, state, err := t.adopt(ctx, tcp, tls.Server, config)
+	conn, state, err := t.adopt(ctx, pipe{Conn: tcp, tcp: tcp}, tls.Server, config)
 	leave()
 	var purpose string
 	if err == nil {

@@ -148,7 +148,7 @@ func TestDialChecksWhoAnswers(t *testing.T) {
 	bed := newTestbed(t, "a")
 	a, b, foreign := bed.start("a/1"), bed.start("a/2"), newTestbed(t, "a").start("a/3")
 	for address, want := range map[string]string{b.contact.Address: "is a/2", foreign.contact.Address: "unknown authority"} {
-		_, err := a.dial(t.Context(), cluster.Contact{Node: "a/3", Address: address}, orderedLanes[Control].purpose, streamRedial)
+		_, err := a.dialDirectly(t.Context(), cluster.Contact{Node: "a/3", Address: address}, orderedLanes[Control].purpose, streamRedial)
 		require.ErrorContains(t, err, want)
 	}
 	_, err := a.Dial(t.Context(), "a/2", "unheard-of")

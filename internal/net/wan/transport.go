@@ -4,6 +4,7 @@
 // most once, or not at all, so the caller repeats it until it is answered. Streams
 // go by [Transport.Dial] and [Transport.Handle]. A node takes TCP and UDP on one
 // port, and keeps no key, connection or timer for a peer that it has not talked to.
+// All of it goes through a third node while the direct way fails: see package detour.
 package wan
 
 import (
@@ -77,6 +78,7 @@ type Transport struct {
 	version   int                  // Version, but for tests
 	silence   time.Duration        // see maxSilence
 	stall     time.Duration        // see stallAfter
+	began     time.Time
 	warnings  rate.Sometimes
 
 	ctx     context.Context // ends when Run stops
@@ -108,6 +110,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 	}
 	t := &Transport{
 		config: config, self: self, tcp: tcp, udp: udp, names: resolve.System, version: Version, silence: maxSilence, stall: stallAfter,
+		began:     time.Now(),
 		strangers: places.New[string](maxStrangers+1, maxStrangers),
 		unknown:   make(chan netip.AddrPort, 1),
 		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
@@ -118,6 +121,7 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 	for lane, spec := range orderedLanes {
 		t.handlers[spec.purpose] = func(p *peer, conn *Conn, serial uint64) { p.lanes[lane].read(conn, serial) }
 	}
+	t.handlers[tunnelPurpose] = t.passOn
 	for _, lack := range tune(tcp, udp) {
 		config.Log.Error(lack.Harm, "remedy", lack.Remedy)
 	}

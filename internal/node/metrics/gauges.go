@@ -96,10 +96,13 @@ func readSite(r *reading, state *ledger.State) {
 	r.add("site_oldest_move_seconds", "How long ago the oldest pending move was requested.", oldest.Seconds())
 	r.add("site_moves_paused", "1 while an operator has paused the site's moves.", truth(state.Pause.On))
 	nodes, ailing := map[ledger.Health]float64{}, map[ledger.Cause]float64{}
+	var detoured float64
 	for _, n := range state.Nodes {
 		nodes[n.Health]++
+		detoured += truth(len(n.Detours) > 0 && n.Health == ledger.Up)
 		ailing[n.Ailment.Cause] += truth(n.Health <= ledger.Down)
 	}
+	r.add("site_detoured_nodes", "The site's nodes that reach some node only through another.", detoured)
 	for cause := range ledger.Causes {
 		r.add("site_ailing_nodes", "The site's nodes that run badly, by the cause.", ailing[cause], "cause", string(cause))
 	}

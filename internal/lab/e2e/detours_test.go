@@ -1,0 +1,76 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/check"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+)
+
+// cutWays says, for each kind of cut, whether each of its parts drops what comes in.
+var cutWays = map[string][]bool{"out": {false}, "in": {true}, "both ways": {false, true}}
+
+// cutNode parts a node from another, or from a site. The checker is told of no fault at a node, so it excuses nothing.
+func (w *world) cutNode(node cluster.Node, from string, ways []bool) {
+	for _, in := range ways {
+		w.strike(check.Fault{}, func() (testbed.Undo, error) { return w.links().CutNode(node, from, in) })
+	}
+}
+
+func (w *world) leaderOf(site cluster.Site) cluster.Node {
+	status, err := w.api.Status(w.soon(), &apiv1.StatusRequest{Site: string(site)})
+	require.NoError(w.t, err)
+	return cluster.Node(status.GetSites()[0].GetLeader())
+}
+
+// tour moves the desktop to each place in turn. A dry run of the first move must foresee no trouble.
+func (d *desktop) tour(places ...cluster.Node) {
+	require.NotRegexp(d.t, "(?i)refused|wait(s|ing)? for", d.on(desk).must("move", d.name, string(places[0]), "--dry-run"))
+	for _, place := range places {
+		move(d, place)
+		d.writes()
+	}
+	require.Zero(d.t, d.reboots())
+	d.judge()
+}
+
+func TestMovesArriveWhileANodeIsOffTheWAN(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	for name, ways := range cutWays {
+		w.each(name, func(w *world) {
+			d, off := w.boot(newName(), light()), w.leaderOf(south)
+			w.cutNode(off, string(north), ways)
+			w.cutNode(off, string(west), ways)
+			// It is the scheduler throughout, and in turn the keeper, the host and a peer.
+			d.tour(off, "north/1", w.others(off)[0], "north/2", cluster.Node(south))
+			w.alarm(south, fmt.Sprintf("%s has no direct path to north", off))
+		})
+	}
+	w.whole()
+}
+
+func TestMovesArriveWhileTwoNodesHaveLostEachOther(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	for name, ways := range cutWays {
+		w.each(name, func(w *world) {
+			d, leader := w.boot(newName(), light()), w.leaderOf(north)
+			pair := []cluster.Node{d.host(), leader} // the host's lease comes across the cut
+			if pair[0] == leader {
+				pair[1] = w.others(leader)[0]
+			}
+			third := slices.DeleteFunc(w.Nodes(north), func(n cluster.Node) bool { return slices.Contains(pair, n) })[0]
+			w.cutNode(pair[0], string(pair[1]), ways)
+			w.alarm(north, fmt.Sprintf("%s has no direct path to %s", pair[0], pair[1]))
+			d.tour(pair[1], cluster.Node(south), pair[0], third, cluster.Node(south), pair[1])
+		})
+	}
+	w.whole()
+}

@@ -1,0 +1,196 @@
+// Package detour finds a way to a node that cannot be reached directly: through a third node, of either's site.
+//
+// One node that has lost its WAN, or two that have lost each other, then cost a moment and no more. Nothing above the
+// transport has to know which of them leads, schedules, keeps or hosts anything.
+//
+// A Finder has no clock, socket or goroutine. It says when to knock and by which ways, and is told of the answers.
+// A knock's answer comes back the way that it went, so a way counts only if it works in both directions, as TCP needs.
+package detour
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// Direct stands in for a third node where there is none.
+const Direct cluster.Node = ""
+
+// Never is when a Finder is due that waits to be used.
+const Never = clock.Time(math.MaxInt64)
+
+const (
+	// A way that is in use is tried this often. Inside a site, a detour is so found before a node would be taken for down.
+	// Between sites a knock costs the uplink, so none is sent to a peer that is being heard.
+	lanEvery, wanEvery = 250 * time.Millisecond, time.Second
+
+	// gossipEvery is for a way between sites that carries only single datagrams, which need no answer.
+	gossipEvery = 30 * time.Second
+
+	// idleEvery is for a detour that is not in use, so that its end is noticed.
+	idleEvery = 5 * time.Second
+
+	// A knock that has no answer is repeated, ever more slowly, until nothing has been sent for linger.
+	quickest, slowest, linger = 120 * time.Millisecond, 2 * time.Second, 3 * time.Second
+
+	// patience is how long a way is silent before it is left for one that answers.
+	patience = 350 * time.Millisecond
+
+	// steadyFor is how long the direct way answers before a detour that works is left. Each change costs new connections.
+	steadyFor = 2 * time.Second
+
+	// triedAtOnce is how many more third nodes each round of a search tries.
+	triedAtOnce = 2
+
+	// FoundWithin is how long a search takes, where the round trip is 80 ms and no site has over five nodes.
+	FoundWithin = time.Second
+)
+
+// A Finder chooses the way from one node to another.
+type Finder struct {
+	self, to cluster.Node
+	roster   *cluster.Roster
+
+	via   cluster.Node
+	since clock.Time // it has been chosen
+
+	used, heard, sought, knocked clock.Time
+	doubted                      clock.Time // since when there has been cause to knock, or zero
+	directOwed, viaOwed          clock.Time // since when knocks by that way have had no answer, or zero
+	mended                       clock.Time // since when the direct way has answered beside the detour, or zero
+
+	// A third node must answer twice, since a peer that is starting can miss a direct knock and hear the next.
+	hopes []cluster.Node // that have answered once in this search
+	hoped clock.Time
+	turn  int
+}
+
+// NewFinder returns a Finder that has chosen the direct way.
+func NewFinder(roster *cluster.Roster, self, to cluster.Node) *Finder {
+	return &Finder{self: self, to: to, roster: roster}
+}
+
+// Via returns the node through which to send, or Direct, and since when that has been so.
+func (f *Finder) Via() (via cluster.Node, since clock.Time) { return f.via, f.since }
+
+// Use says that something is being sent.
+func (f *Finder) Use(now clock.Time) {
+	repeated, untried := now.Sub(f.used) < wanEvery, now.Sub(max(f.heard, f.knocked)) >= gossipEvery
+	if f.used = now; !f.listens() || now.Sub(f.heard) >= wanEvery && (repeated || untried) {
+		f.doubted = cmp.Or(f.doubted, now)
+	}
+}
+
+// Dial is Use for a connection, whose repeats the Finder does not see.
+func (f *Finder) Dial(now clock.Time) { f.used, f.doubted = now, cmp.Or(f.doubted, now) }
+
+// listens reports whether hearing the peer will do for an answer. If only the way out is cut, the peer hears nothing, and its search shows that.
+func (f *Finder) listens() bool { return f.via == Direct && f.self.Site() != f.to.Site() }
+
+// Heard says that a datagram has come from the peer.
+func (f *Finder) Heard(now clock.Time) {
+	if f.listens() && now.Sub(f.sought) >= linger {
+		f.heard, f.doubted = now, 0
+	}
+}
+
+// Sought says that the peer has knocked through a third node.
+func (f *Finder) Sought(now clock.Time) { f.sought, f.heard = now, 0 }
+
+// owed returns since when the chosen way has not answered, or zero.
+func (f *Finder) owed() clock.Time {
+	if f.via == Direct {
+		return f.directOwed
+	}
+	return f.viaOwed
+}
+
+func overdue(owed, now clock.Time) bool { return owed != 0 && now.Sub(owed) >= patience }
+
+// Due returns when to call Knock. Any other call may change that.
+func (f *Finder) Due() clock.Time {
+	switch {
+	case f.owed() != 0 && (f.via != Direct || f.knocked.Sub(f.used) < linger):
+		return f.knocked.Add(min(max(f.knocked.Sub(max(f.owed(), f.hoped))/8, quickest), slowest))
+	case f.doubted != 0 && f.self.Site() == f.to.Site():
+		return max(f.knocked.Add(lanEvery), f.doubted)
+	case f.doubted != 0:
+		return max(f.knocked.Add(wanEvery), f.doubted.Add(quickest))
+	case f.via != Direct:
+		return f.knocked.Add(idleEvery)
+	}
+	return Never
+}
+
+// Knock returns the ways by which to knock now, the direct one first.
+func (f *Finder) Knock(now clock.Time) []cluster.Node {
+	if f.viaOwed != 0 && now.Sub(f.viaOwed) >= linger { // the peer is most likely down, and will come back directly
+		f.choose(Direct, now)
+	}
+	if overdue(f.directOwed, now) {
+		f.mended = 0
+	}
+	ways := []cluster.Node{Direct}
+	if f.via != Direct {
+		ways = append(ways, f.via)
+	}
+	if f.owed() != 0 {
+		for _, third := range slices.Concat(f.hopes, f.nextThirds()) {
+			if !slices.Contains(ways, third) {
+				ways = append(ways, third)
+			}
+		}
+	}
+	if f.knocked, f.doubted = now, 0; f.directOwed == 0 {
+		f.directOwed = now
+	}
+	if f.via != Direct && f.viaOwed == 0 {
+		f.viaOwed = now
+	}
+	return ways
+}
+
+// nextThirds goes round the other nodes of the two sites. Between sites it takes one from each, since the fault may be at either end.
+func (f *Finder) nextThirds() (thirds []cluster.Node) {
+	sites := slices.Compact([]cluster.Site{f.self.Site(), f.to.Site()})
+	for _, site := range sites {
+		nodes := slices.DeleteFunc(slices.Clone(f.roster.Nodes(site)), func(n cluster.Node) bool { return n == f.self || n == f.to })
+		count := triedAtOnce / len(sites)
+		for i := range min(count, len(nodes)) {
+			thirds = append(thirds, nodes[(f.turn*count+i)%len(nodes)])
+		}
+	}
+	f.turn++
+	return thirds
+}
+
+// Answered takes the answer to a knock that went by the given way.
+func (f *Finder) Answered(now clock.Time, via cluster.Node) {
+	switch {
+	case via == Direct:
+		if f.directOwed, f.hopes = 0, nil; f.mended == 0 {
+			f.mended = now
+		}
+		if f.via != Direct && (now.Sub(f.mended) >= steadyFor || overdue(f.viaOwed, now) || now.Sub(f.used) >= linger) {
+			f.choose(Direct, now)
+		}
+	case via == f.via:
+		f.viaOwed, f.hopes = 0, nil
+	case f.owed() == 0:
+	case !slices.Contains(f.hopes, via):
+		f.hopes, f.hoped = append(f.hopes, via), now
+	case overdue(f.owed(), now):
+		f.choose(via, now)
+	}
+}
+
+func (f *Finder) choose(via cluster.Node, now clock.Time) {
+	if f.via == Direct || via == Direct {
+		f.since = now
+	}
+	f.via, f.viaOwed, f.mended, f.hopes = via, 0, 0, nil
+}

@@ -1,0 +1,129 @@
+package detour
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// A bench runs a finder at a/1, in two sites of five nodes.
+type bench struct {
+	*Finder
+	now    clock.Time
+	trip   time.Duration
+	idle   bool
+	hears  bool
+	knocks int
+	coming map[clock.Time][]cluster.Node
+}
+
+func newBench(t *testing.T, to cluster.Node, trip time.Duration) *bench {
+	var contacts []cluster.Contact
+	for i := range 10 {
+		contacts = append(contacts, cluster.Contact{Node: cluster.Node(fmt.Sprintf("%c/%d", 'a'+i/5, 1+i%5))})
+	}
+	roster, err := cluster.NewRoster(contacts)
+	require.NoError(t, err)
+	return &bench{Finder: NewFinder(roster, "a/1", to), now: clock.Time(time.Hour), trip: trip, coming: map[clock.Time][]cluster.Node{}}
+}
+
+// run lets time pass with the given ways working, and returns the way that is then chosen.
+func (b *bench) run(length time.Duration, works ...cluster.Node) cluster.Node {
+	for end := b.now.Add(length); b.now < end; b.now = b.now.Add(time.Millisecond) {
+		for _, via := range b.coming[b.now] {
+			b.Answered(b.now, via)
+		}
+		if !b.idle {
+			b.Use(b.now)
+		}
+		if b.hears {
+			b.Heard(b.now)
+		}
+		if b.now < b.Due() {
+			continue
+		}
+		for _, via := range b.Knock(b.now) {
+			if b.knocks++; slices.Contains(works, via) {
+				b.coming[b.now.Add(b.trip)] = append(b.coming[b.now.Add(b.trip)], via)
+			}
+		}
+	}
+	via, _ := b.Via()
+	return via
+}
+
+func TestTheOneThirdNodeThatWorksIsFoundInTime(t *testing.T) {
+	for _, third := range []cluster.Node{"a/2", "a/5", "b/2", "b/5"} {
+		require.Equal(t, third, newBench(t, "b/1", 80*time.Millisecond).run(FoundWithin, third))
+	}
+	for _, third := range []cluster.Node{"a/3", "a/4", "a/5"} {
+		b := newBench(t, "a/2", time.Millisecond)
+		b.run(time.Second+time.Millisecond, Direct) // which has just been answered
+		require.Equal(t, third, b.run(700*time.Millisecond, third))
+	}
+}
+
+func TestAPeerThatIsSlowOrWasAwayIsReachedDirectly(t *testing.T) {
+	all := []cluster.Node{Direct, "a/2", "a/3", "a/4", "a/5", "b/2", "b/3", "b/4", "b/5"}
+	for _, trip := range []time.Duration{time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+		b := newBench(t, "b/1", trip)
+		b.run(10*time.Second, all...)
+		b.run(time.Minute)
+		for knocks := b.knocks; b.knocks == knocks; { // it starts between one round's direct knock and the others
+			b.run(time.Millisecond, all[1:]...)
+		}
+		b.run(10*time.Second, all...)
+		_, since := b.Via()
+		require.Zero(t, since, "with a round trip of %v", trip)
+	}
+}
+
+func TestADetourIsLeftWhenItFailsOrTheDirectWayIsSteady(t *testing.T) {
+	b := newBench(t, "a/2", time.Millisecond)
+	require.EqualValues(t, "a/3", b.run(time.Second, "a/3"))
+	require.EqualValues(t, "a/4", b.run(time.Second, "a/4"))
+	for range 5 {
+		require.EqualValues(t, "a/4", b.run(time.Second, "a/4", Direct))
+		require.EqualValues(t, "a/4", b.run(time.Second, "a/4"))
+	}
+	require.Equal(t, Direct, b.run(steadyFor+2*lanEvery, "a/4", Direct))
+	require.EqualValues(t, "a/4", b.run(time.Second, "a/4"))
+	require.Equal(t, Direct, b.run(time.Second, Direct))
+	require.EqualValues(t, "a/4", b.run(time.Second, "a/4"))
+	require.Equal(t, Direct, b.run(2*linger))
+}
+
+func TestAPeerAtAnotherSiteThatIsHeardGetsNoKnockUntilItSearches(t *testing.T) {
+	b := newBench(t, "b/1", 80*time.Millisecond)
+	b.hears = true
+	require.Equal(t, Direct, b.run(time.Minute, "a/2"))
+	require.Zero(t, b.knocks)
+	b.Sought(b.now)
+	require.EqualValues(t, "a/2", b.run(FoundWithin, "a/2"))
+}
+
+func TestKnocksAreFewAndEndWithUse(t *testing.T) {
+	b := newBench(t, "b/1", 80*time.Millisecond)
+	b.run(time.Minute, Direct)
+	require.Equal(t, 60, b.knocks)
+	b.run(time.Minute)
+	b.knocks = 0
+	b.run(time.Minute)
+	require.Equal(t, 90, b.knocks, "for a peer that is down")
+	b.idle = true
+	b.run(10 * time.Second)
+	require.Equal(t, Never, b.Due())
+
+	b.idle = false
+	require.EqualValues(t, "b/2", b.run(10*time.Second, "b/2"))
+	b.idle = true
+	require.EqualValues(t, "b/2", b.run(time.Minute, "b/2"))
+	require.Equal(t, Direct, b.run(idleEvery+time.Second, "b/2", Direct))
+	require.Equal(t, Never, b.Due())
+}

@@ -1,0 +1,164 @@
+package wan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
+)
+
+// A connection that takes a detour runs inside a stream to the third node, which cannot read it. That stream begins with
+//
+//	port:1  recipient's tag:8
+//
+// and the third node answers with one byte once it has connected. It connects only to what the roster lists, and only directly.
+const (
+	tunnelPurpose = "tunnel"
+
+	// tunnelBuffer bounds what waits at the third node, out of sight of the sender's pacing, for a link that is slower than the LAN.
+	tunnelBuffer = 128 << 10
+)
+
+type port byte
+
+const (
+	peerPort port = iota + 1
+	apiPort
+)
+
+func (p port) of(c cluster.Contact) string {
+	if p == apiPort {
+		return c.API
+	}
+	return c.Address
+}
+
+// A pipe carries a connection's bytes.
+type pipe struct {
+	net.Conn
+	tcp *net.TCPConn // its first hop
+
+	// These are nil if no way was chosen for it.
+	way *way
+	leg *leg
+}
+
+// reach connects to one of a node's ports by the way to it, and begins again if that changes meanwhile.
+func (t *Transport) reach(ctx context.Context, p *peer, at port, redial time.Duration) (pipe, error) {
+	for {
+		leg := p.way.tell((*detour.Finder).Dial)
+		conn, err := t.reachBy(ctx, p, leg, at, redial)
+		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			return conn, err
+		}
+		select { // a missing route fails at once, before a detour has been found
+		case <-leg.ctx.Done():
+		case <-time.After(detour.FoundWithin):
+			return conn, err
+		case <-ctx.Done():
+			return conn, err
+		}
+	}
+}
+
+func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at port, redial time.Duration) (pipe, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leg.ctx, cancel)()
+	if leg.via == nil {
+		tcp, err := t.connect(ctx, at.of(p.Contact), redial)
+		return pipe{tcp, tcp, p.way, leg}, err
+	}
+	outer, err := t.dialDirectly(ctx, leg.via.Contact, tunnelPurpose, redial)
+	if err != nil {
+		return pipe{}, err
+	}
+	tag, keep := p.Tag(), context.AfterFunc(ctx, func() { outer.Close() })
+	if _, err = outer.Write(append([]byte{byte(at)}, tag[:]...)); err == nil {
+		_, err = io.ReadFull(outer, make([]byte, 1))
+	}
+	if !keep() || err != nil {
+		outer.Close()
+		return pipe{}, fmt.Errorf("%s did not pass the connection on: %w", leg.via.Node, errors.Join(ctx.Err(), err))
+	}
+	return pipe{outer, outer.tcp, p.way, leg}, nil
+}
+
+// DialAPI is a net.Dialer's DialContext, that reaches a node's API by the way to that node.
+func (t *Transport) DialAPI(ctx context.Context, network, address string) (net.Conn, error) {
+	for _, site := range t.config.Roster.Sites() {
+		for _, node := range t.config.Roster.Nodes(site) {
+			if contact, _ := t.config.Roster.Contact(node); contact.API != address || node == t.self {
+				continue
+			}
+			p, err := t.peer(node)
+			if err != nil {
+				return nil, err
+			}
+			conn, err := t.reach(ctx, p, apiPort, streamRedial)
+			if err != nil {
+				return nil, err
+			}
+			return conn.Conn, nil
+		}
+	}
+	return t.names.Dial(ctx, network, address)
+}
+
+// passOn is the third node's part.
+func (t *Transport) passOn(from *peer, outer *Conn, _ uint64) {
+	onward, err := t.connectOnward(outer)
+	if err != nil {
+		t.warn("cannot pass a connection on", "from", from.Node, "error", err)
+		return
+	}
+	defer onward.Close()
+	if from.Node.Site() == t.self.Site() {
+		_ = outer.tcp.SetReadBuffer(tunnelBuffer) // these fail only on a closed socket, as the copies will
+	}
+	_, _ = outer.limitUnsent(), onward.limitUnsent()
+	_, _ = outer.Write([]byte{0})
+	pass := func(to, from *Conn) {
+		if _, err := io.Copy(to, from); err != nil && from.ctx.Err() == nil || errors.Is(err, ErrSilent) {
+			to.abort(err) // so that a break does not look like an end
+		}
+		to.Close()
+	}
+	var back sync.WaitGroup
+	back.Go(func() { pass(outer, onward) })
+	pass(onward, outer)
+	back.Wait()
+}
+
+func (t *Transport) connectOnward(outer *Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(outer.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { outer.Close() })()
+	request := make([]byte, 1+tagSize)
+	if _, err := io.ReadFull(outer, request); err != nil {
+		return nil, err
+	}
+	to, known := t.config.Roster.Tagged(cluster.Tag(request[1:]))
+	if !known || t.config.Roster.Removed(to.Node) {
+		return nil, errors.New("its recipient is not in the roster")
+	}
+	tcp, err := t.connect(ctx, port(request[0]).of(to), streamRedial)
+	if err != nil {
+		return nil, err
+	}
+	if to.Node.Site() == t.self.Site() {
+		shortenTimeouts(tcp)
+	}
+	onward, err := t.watched(pipe{Conn: tcp, tcp: tcp}, tcp)
+	if err == nil {
+		onward.peer.Store(&to.Node)
+	}
+	return onward, err
+}
