@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"errors"
 	"flag"
 	"io/fs"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/storage/mark"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -121,16 +123,29 @@ func unarchive(t *testing.T, file string) (w *world, boot map[cluster.Site]func(
 	for node, settings := range w.nodes {
 		data, err := fs.Sub(archive, string(node))
 		require.NoError(t, err)
-		mark := filepath.Join(settings.DataDir, "owner")
-		owner := w.read(mark)
-		require.NoError(t, os.RemoveAll(settings.DataDir))
-		require.NoError(t, os.CopyFS(settings.DataDir, data))
-		if archived, err := fs.ReadFile(data, "owner"); err == nil { // it names a cluster whose keys are not in the archive
-			require.Len(t, archived, len(owner))
-			require.NoError(t, os.WriteFile(mark, owner, 0o600))
-		}
+		w.unpack(data, settings.DataDir)
 	}
 	return w, boot
+}
+
+// unpack replaces a data folder, and leaves it as its own machine would have after a power cut.
+func (w *world) unpack(data fs.FS, dir string) {
+	t, ownerFile := w.t, filepath.Join(dir, "owner")
+	owner := w.read(ownerFile)
+	require.NoError(t, os.RemoveAll(dir))
+	require.NoError(t, os.CopyFS(dir, data))
+	if archived, err := fs.ReadFile(data, "owner"); err == nil { // it names a cluster whose keys are not in the archive
+		require.Len(t, archived, len(owner))
+		require.NoError(t, os.WriteFile(ownerFile, owner, 0o600))
+	}
+	imprints, err := filepath.Glob(filepath.Join(dir, "desktops", "*", "imprint")) // which tell a copy from the original
+	require.NoError(t, err)
+	for _, path := range imprints {
+		require.Len(t, w.read(path), mark.ImprintSize)
+		f, err := vfs.OS.Create(path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(mark.WriteImprint(f), f.Close()))
+	}
 }
 
 func TestEveryStoredFormatStillOpens(t *testing.T) {
