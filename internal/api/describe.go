@@ -49,7 +49,7 @@ func (v view) state() apiv1.DesktopState {
 		return apiv1.DesktopState_DESKTOP_STATE_RECOVERING
 	case !v.Started:
 		return apiv1.DesktopState_DESKTOP_STATE_STARTING
-	case running && v.HeldUp() == "":
+	case running && v.HeldUp() == "" && v.GuestTrouble() == "":
 		return apiv1.DesktopState_DESKTOP_STATE_RUNNING
 	}
 	return apiv1.DesktopState_DESKTOP_STATE_HELD
@@ -70,7 +70,10 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		MemoryBytes: uint64(v.Spec.MemoryBytes), DiskBytes: uint64(v.Spec.DiskBytes), Image: v.Spec.Image, Layers: texts(v.Spec.Layers), Guest: v.Spec.Guest,
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
-		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(),
+		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
+	}
+	if !v.failover.IsZero() && d.GetTrouble() != "" {
+		d.FailsOver = timestamppb.New(v.failover)
 	}
 	if d.GuestArgsDigest = guest.ArgsDigest(v.Spec.Args); v.Spec.Guest == qemu.Command {
 		d.Cpus = uint32(qemu.CPUs(v.Spec.Args))

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,7 +23,7 @@ const (
 // SearchDesktops merges a page from each site. In place of a silent site's desktops come the other
 // sites' records of them: a name's registrars, and the sites that it has left, know where it last was.
 func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
-	if len(q.GetQuery()) > maxQuery || q.GetLimit() > largestPage {
+	if len(q.GetQuery()) > maxQuery || q.GetLimit() > largestPage || len(q.GetNames()) > largestPage {
 		return nil, invalid("a search has at most %d bytes, and a page at most %d desktops", maxQuery, largestPage)
 	}
 	if q.Limit = cmp.Or(q.GetLimit(), usualPage); q.GetThisSite() {
@@ -33,18 +34,62 @@ func (s *server) SearchDesktops(ctx context.Context, q *apiv1.SearchDesktopsRequ
 		return nil, err
 	}
 	isSilent := func(site cluster.Site) bool { return slices.Contains(q.GetSilentSites(), string(site)) }
-	for again := true; ; again = false {
-		sites := wanted
-		if slices.ContainsFunc(wanted, isSilent) {
-			sites = slices.DeleteFunc(s.sites(), isSilent)
+	answer := fillPage(q, func(round *apiv1.SearchDesktopsRequest) []*apiv1.SearchDesktopsResponse {
+		for again := true; ; again = false {
+			sites := wanted
+			if slices.ContainsFunc(wanted, isSilent) {
+				sites = slices.DeleteFunc(s.sites(), isSilent)
+			}
+			round.SilentSites = q.GetSilentSites()
+			pages, failed := s.searchSites(ctx, sites, round)
+			if q.SilentSites = append(q.SilentSites, failed...); len(failed) == 0 || !again {
+				return pages
+			}
 		}
-		pages, failed := s.searchSites(ctx, sites, q)
-		if q.SilentSites = append(q.SilentSites, failed...); len(failed) == 0 || !again {
-			answer := mergePages(pages, int(q.GetLimit()))
-			answer.UnreachableSites = texts(slices.DeleteFunc(wanted, func(site cluster.Site) bool { return !isSilent(site) }))
-			return answer, nil
+	})
+	answer.UnreachableSites = texts(slices.DeleteFunc(wanted, func(site cluster.Site) bool { return !isSilent(site) }))
+	return answer, nil
+}
+
+// fillPage leaves out hearsay that some site knows to be old. That site's own record need not match the search, so it is asked for by name.
+func fillPage(q *apiv1.SearchDesktopsRequest, ask func(*apiv1.SearchDesktopsRequest) []*apiv1.SearchDesktopsResponse) *apiv1.SearchDesktopsResponse {
+	answer, limit := new(apiv1.SearchDesktopsResponse), int(q.GetLimit())
+	for next := proto.CloneOf(q); ; {
+		page := mergePages(ask(next), limit)
+		var rumoured []string
+		for _, d := range page.GetDesktops() {
+			if next.After = d.GetName(); d.GetHearsay() {
+				rumoured = append(rumoured, d.GetName())
+			}
+		}
+		var latest []*apiv1.DesktopSummary
+		if len(rumoured) > 0 {
+			latest = mergePages(ask(&apiv1.SearchDesktopsRequest{Names: rumoured, Limit: 1}), math.MaxInt).GetDesktops()
+		}
+		answer.Desktops = append(answer.Desktops, slices.DeleteFunc(page.GetDesktops(), func(d *apiv1.DesktopSummary) bool {
+			return d.GetHearsay() && slices.ContainsFunc(latest, func(l *apiv1.DesktopSummary) bool {
+				return l.GetName() == d.GetName() && l.GetEpoch() >= d.GetEpoch() && (l.GetSite() != d.GetSite() || !l.GetHearsay())
+			})
+		})...)
+		if answer.Matches, answer.More = page.GetMatches(), page.GetMore() || len(answer.Desktops) > limit; !answer.More || len(answer.Desktops) >= limit {
+			answer.Desktops = answer.Desktops[:min(len(answer.Desktops), limit)]
+			return answer
 		}
 	}
+}
+
+// lastHeardOf says where a site last knew each desktop to be. One that it knows to have been erased is deleted.
+func lastHeardOf(state *ledger.State, names []string) *apiv1.SearchDesktopsResponse {
+	answer := new(apiv1.SearchDesktopsResponse)
+	for _, name := range names {
+		if d := state.Desktop(name); d.Presence != ledger.Unknown {
+			known := &apiv1.DesktopSummary{Name: name, Site: string(d.Site), Epoch: uint64(d.Epoch), Hearsay: d.Presence == ledger.Away}
+			if answer.Desktops = append(answer.Desktops, known); d.Presence == ledger.Deleted {
+				known.State = apiv1.DesktopState_DESKTOP_STATE_DELETED
+			}
+		}
+	}
+	return answer
 }
 
 func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1.SearchDesktopsRequest) ([]*apiv1.SearchDesktopsResponse, []string) {
@@ -60,6 +105,11 @@ func (s *server) searchSites(ctx context.Context, sites []cluster.Site, q *apiv1
 }
 
 func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest) (*apiv1.SearchDesktopsResponse, error) {
+	if len(q.GetNames()) > 0 {
+		var known *apiv1.SearchDesktopsResponse
+		err := s.readLatest(ctx, func(state *ledger.State) { known = lastHeardOf(state, q.GetNames()) })
+		return known, err
+	}
 	var records []record
 	if err := s.readLatest(ctx, func(state *ledger.State) { records = candidates(state, q) }); err != nil {
 		return nil, err
@@ -82,7 +132,7 @@ func (s *server) searchHere(ctx context.Context, q *apiv1.SearchDesktopsRequest)
 		if answer.Desktops = append(answer.Desktops, d); !d.GetHearsay() {
 			d.State, d.Host, d.User, d.Image, d.MemoryBytes = v.state(), string(v.Host.Node), v.User, v.Spec.Image, uint64(v.Spec.MemoryBytes)
 			d.StandbySites, d.Move, d.Degraded, d.Pinned = texts(standbySites(v.Desktop, lost)), s.outline(v), page[i].degraded, v.Pin != nil
-			d.Deletion = describeDeletion(v.Deletion)
+			d.Deletion, d.Trouble = describeDeletion(v.Deletion), v.trouble()
 		}
 	}
 	return answer, nil
@@ -102,7 +152,7 @@ func candidates(state *ledger.State, q *apiv1.SearchDesktopsRequest) []record {
 		case q.GetSite() != "" && q.GetSite() != string(d.Site):
 		case d.Presence == ledger.Resident && q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE && !outOfReach(state, d):
 		case d.Presence == ledger.Resident:
-			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && state.Degraded(d)})
+			records = append(records, record{d, q.GetFilter() == apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED && (state.Degraded(d) || outOfReach(state, d))})
 		case d.Presence == ledger.Away && slices.Contains(q.GetSilentSites(), string(d.Site)):
 			records = append(records, record{Desktop: d})
 		}
@@ -150,7 +200,7 @@ func (r record) passes(filter apiv1.DesktopFilter) bool {
 		return rebootedLately(r.Desktop)
 	case apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED:
 		m := r.Move("")
-		return !resident || r.degraded || r.Recovering() || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
+		return !resident || r.degraded || r.Recovering() || r.HeldUp() != "" || r.GuestTrouble() != "" || m != nil && (m.Outcome == ledger.Refused || m.Outcome == ledger.Failed)
 	default:
 		return true
 	}

@@ -18,7 +18,7 @@ func pageOf(state *ledger.State, q *apiv1.SearchDesktopsRequest) *apiv1.SearchDe
 	page, matches, more := search(candidates(state, q), q)
 	answer := &apiv1.SearchDesktopsResponse{Matches: uint32(matches), More: more}
 	for _, r := range page {
-		answer.Desktops = append(answer.Desktops, &apiv1.DesktopSummary{Name: r.Name, Site: string(r.Site), Epoch: uint64(r.Epoch)})
+		answer.Desktops = append(answer.Desktops, &apiv1.DesktopSummary{Name: r.Name, Site: string(r.Site), Epoch: uint64(r.Epoch), Hearsay: r.Presence != ledger.Resident})
 	}
 	return answer
 }
@@ -57,6 +57,47 @@ func TestPagesHoldEachMatchOnceThoughASiteIsSilent(t *testing.T) {
 		slices.Sort(want)
 		require.Equal(t, want, got)
 	})
+}
+
+func TestADesktopThatHasLeftASilentSiteIsNotListedThere(t *testing.T) {
+	x, y := ledger.NewState("x"), ledger.NewState("y")
+	x.Nodes["x/1"] = ledger.Node{Health: ledger.Up}
+	for name, known := range map[string]ledger.Desktop{
+		"a-moved":  {Presence: ledger.Resident, Site: "x", Epoch: 2, Host: cluster.Member{Node: "x/1"}},
+		"b-erased": {Presence: ledger.Deleted, Site: "z", Epoch: 1},
+		"c-beyond": {Presence: ledger.Away, Site: "w", Epoch: 3},
+		"d-stayed": {Presence: ledger.Away, Site: "z", Epoch: 1},
+		"e-stayed": {},
+	} {
+		known.Name = name
+		x.Desktops[name], y.Desktops[name] = &known, &ledger.Desktop{Name: name, Presence: ledger.Away, Site: "z", Epoch: 1}
+	}
+	ask := func(q *apiv1.SearchDesktopsRequest) []*apiv1.SearchDesktopsResponse {
+		if len(q.GetNames()) > 0 {
+			return []*apiv1.SearchDesktopsResponse{lastHeardOf(y, q.GetNames()), lastHeardOf(x, q.GetNames())}
+		}
+		return []*apiv1.SearchDesktopsResponse{pageOf(y, q), pageOf(x, q)}
+	}
+	for limit := uint32(1); limit <= 5; limit++ {
+		for _, q := range []*apiv1.SearchDesktopsRequest{
+			{Site: "z"}, {Query: "z"}, {Filter: apiv1.DesktopFilter_DESKTOP_FILTER_UNREACHABLE}, {Filter: apiv1.DesktopFilter_DESKTOP_FILTER_TROUBLED},
+		} {
+			q.Limit, q.SilentSites = limit, []string{"z"}
+			var got []string
+			for more := true; more; {
+				page := fillPage(q, ask)
+				for _, d := range page.GetDesktops() {
+					if q.After = d.GetName(); d.GetHearsay() {
+						got = append(got, d.GetName())
+					}
+				}
+				if more = page.GetMore(); more {
+					require.Len(t, page.GetDesktops(), int(limit))
+				}
+			}
+			require.Equal(t, []string{"d-stayed", "e-stayed"}, got, q)
+		}
+	}
 }
 
 func TestSkewTellsANodesLackFromASites(t *testing.T) {

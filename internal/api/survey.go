@@ -127,6 +127,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if cause := d.HeldUp(); cause != "" {
 			troubles.add("disk requests wait for "+cause, d.Name)
 		}
+		if why := d.GuestTrouble(); why != "" {
+			troubles.add(fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
+		}
 		if d.Crowded && d.Heir == "" {
 			lacked := "the memory"
 			if !state.CanRun(d.Host.Node, d.Spec) {

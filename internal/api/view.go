@@ -20,6 +20,7 @@ const verdictWithin = time.Second
 type view struct {
 	*ledger.Desktop
 	hostLive bool
+	failover time.Time     // see failsOver
 	inDoubt  bool          // see site.Agent.InDoubt
 	hosting  site.Hosting  // empty unless this node owns the desktop
 	due      time.Duration // see Config.DueWithin
@@ -27,7 +28,7 @@ type view struct {
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
 }
 
 // likelySites returns where the desktop is copied ahead to, unless it is being moved.

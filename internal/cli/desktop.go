@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -103,6 +104,13 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 			show.Bytes(d.GetMemoryBytes()), d.GetImage(), d.GetUser(), d.GetGuest(), either(d.GetPin() == nil, "", "yes"), destination,
 		})
 	}
+	// The reasons come last, and only if there are any, so that the other columns keep their places.
+	if slices.ContainsFunc(desktops, func(d *apiv1.Desktop) bool { return d.GetTrouble() != "" }) {
+		rows[0] = append(rows[0], "TROUBLE")
+		for i, d := range desktops {
+			rows[i+1] = append(rows[i+1], d.GetTrouble())
+		}
+	}
 	show.Table(w, rows)
 }
 
@@ -114,11 +122,22 @@ func describeAsker(m *apiv1.Move) string {
 	return cmp.Or(m.GetBy(), "an operator")
 }
 
+func whyNotRunning(d *apiv1.Desktop) string {
+	switch {
+	case d.GetPoweredOff():
+		return "its guest powered off"
+	case d.GetFailsOver() != nil:
+		return fmt.Sprintf("%s; unless that returns, it boots on another node at about %s", d.GetTrouble(), show.Time(d.GetFailsOver()))
+	case d.GetDiskWaitsFor() != "":
+		return "its disk requests wait for " + d.GetDiskWaitsFor()
+	}
+	return d.GetTrouble()
+}
+
 func printDesktop(w io.Writer, d *apiv1.Desktop) {
 	facts := [][]string{
 		{"name", d.GetName()},
-		{"state", show.State(d.GetState()) + either(d.GetPoweredOff(), " (its guest powered off)", "") +
-			either(d.GetDiskWaitsFor() == "", "", " (its disk requests wait for "+d.GetDiskWaitsFor()+")")},
+		{"state", show.State(d.GetState()) + either(whyNotRunning(d) == "", "", " ("+whyNotRunning(d)+")")},
 		{"user", d.GetUser()},
 		{"site", d.GetSite()},
 		{"home", d.GetHomeSite()},

@@ -106,6 +106,10 @@ type Control interface {
 	// PoweredOff reports whether the guest has shut itself down. Its process then only waits to be killed.
 	PoweredOff() bool
 
+	// Trouble says why a guest that may run does not, as a clause such as "its process does not answer". It is empty while all is well.
+	// For a moment after a resume it may be wrong.
+	Trouble() string
+
 	// Exited reports whether the process has ended.
 	Exited() bool
 

@@ -85,7 +85,7 @@ const (
 	DesktopState_DESKTOP_STATE_STOPPED     DesktopState = 3
 	// Its host was lost, and its site is choosing another.
 	DesktopState_DESKTOP_STATE_RECOVERING DesktopState = 4
-	// Alive but not running: in a cutover, without a lease, or waiting for its disk.
+	// Alive but not running: in a cutover, without a lease, waiting for its disk, or hung. Its trouble says which.
 	DesktopState_DESKTOP_STATE_HELD DesktopState = 5
 	// It can still be restored.
 	DesktopState_DESKTOP_STATE_DELETED DesktopState = 6
@@ -1894,7 +1894,11 @@ type Desktop struct {
 	// It is stopped because its guest shut itself down, and not by an operator's order.
 	PoweredOff bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
 	// What its disk requests have waited for, if they have for seconds. It is then held.
-	DiskWaitsFor  string `protobuf:"bytes,83,opt,name=disk_waits_for,json=diskWaitsFor,proto3" json:"disk_waits_for,omitempty"`
+	DiskWaitsFor string `protobuf:"bytes,83,opt,name=disk_waits_for,json=diskWaitsFor,proto3" json:"disk_waits_for,omitempty"`
+	// Why it is held or recovering, as a clause such as "its process does not answer".
+	Trouble string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// While its host is down, about when it will boot on another node unless that returns.
+	FailsOver     *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2116,6 +2120,20 @@ func (x *Desktop) GetDiskWaitsFor() string {
 		return x.DiskWaitsFor
 	}
 	return ""
+}
+
+func (x *Desktop) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *Desktop) GetFailsOver() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FailsOver
+	}
+	return nil
 }
 
 type Deletion struct {
@@ -3293,7 +3311,9 @@ type SearchDesktopsRequest struct {
 	// Sites that the caller knows to be silent, so that the call does not wait for them.
 	SilentSites []string `protobuf:"bytes,6,rep,name=silent_sites,json=silentSites,proto3" json:"silent_sites,omitempty"`
 	// Answer only from the ledger of the node that takes the call.
-	ThisSite      bool `protobuf:"varint,7,opt,name=this_site,json=thisSite,proto3" json:"this_site,omitempty"`
+	ThisSite bool `protobuf:"varint,7,opt,name=this_site,json=thisSite,proto3" json:"this_site,omitempty"`
+	// With this_site, asks in place of all else where the site last heard of these desktops. At most 200.
+	Names         []string `protobuf:"bytes,220,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3375,6 +3395,13 @@ func (x *SearchDesktopsRequest) GetThisSite() bool {
 		return x.ThisSite
 	}
 	return false
+}
+
+func (x *SearchDesktopsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type SearchDesktopsResponse struct {
@@ -3461,10 +3488,12 @@ type DesktopSummary struct {
 	// The sites that it has been copied to. ListStandbys says which still hold the copy.
 	StandbySites []string `protobuf:"bytes,10,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
 	// The latest, without rounds or checksums.
-	Move          *Move     `protobuf:"bytes,11,opt,name=move,proto3" json:"move,omitempty"`
-	Degraded      bool      `protobuf:"varint,12,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	Pinned        bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	Deletion      *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Move     *Move     `protobuf:"bytes,11,opt,name=move,proto3" json:"move,omitempty"`
+	Degraded bool      `protobuf:"varint,12,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Pinned   bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Deletion *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// As in Desktop.
+	Trouble       string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3595,6 +3624,13 @@ func (x *DesktopSummary) GetDeletion() *Deletion {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *DesktopSummary) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
 }
 
 // A field that is not set matches every move.
@@ -13756,7 +13792,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xa1\a\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xf8\a\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -13789,7 +13825,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
 	"poweredOff\x12$\n" +
-	"\x0edisk_waits_for\x18S \x01(\tR\fdiskWaitsFor\"\x8e\x01\n" +
+	"\x0edisk_waits_for\x18S \x01(\tR\fdiskWaitsFor\x12\x19\n" +
+	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x12:\n" +
+	"\n" +
+	"fails_over\x18\xdd\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tfailsOver\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
@@ -13895,7 +13934,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x14\n" +
 	"\x05sites\x18\x04 \x03(\tR\x05sites\x12E\n" +
-	"\fobservations\x18\x05 \x03(\v2!.driftdesk.v1.ObserveSiteResponseR\fobservations\"\xe2\x01\n" +
+	"\fobservations\x18\x05 \x03(\v2!.driftdesk.v1.ObserveSiteResponseR\fobservations\"\xf9\x01\n" +
 	"\x15SearchDesktopsRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x123\n" +
@@ -13903,12 +13942,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12!\n" +
 	"\fsilent_sites\x18\x06 \x03(\tR\vsilentSites\x12\x1b\n" +
-	"\tthis_site\x18\a \x01(\bR\bthisSite\"\xad\x01\n" +
+	"\tthis_site\x18\a \x01(\bR\bthisSite\x12\x15\n" +
+	"\x05names\x18\xdc\x01 \x03(\tR\x05names\"\xad\x01\n" +
 	"\x16SearchDesktopsResponse\x128\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x1c.driftdesk.v1.DesktopSummaryR\bdesktops\x12\x18\n" +
 	"\amatches\x18\x02 \x01(\rR\amatches\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xb0\x03\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xcb\x03\n" +
 	"\x0eDesktopSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
@@ -13924,7 +13964,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04move\x18\v \x01(\v2\x12.driftdesk.v1.MoveR\x04move\x12\x1a\n" +
 	"\bdegraded\x18\f \x01(\bR\bdegraded\x12\x16\n" +
 	"\x06pinned\x18\r \x01(\bR\x06pinned\x122\n" +
-	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\"\xf6\x02\n" +
+	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x19\n" +
+	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\"\xf6\x02\n" +
 	"\x10ListMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -15059,314 +15100,315 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	202, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
 	202, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	201, // 23: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	201, // 24: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	201, // 25: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	201, // 26: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 27: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	201, // 28: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	201, // 29: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	201, // 30: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	202, // 31: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	3,   // 32: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	201, // 33: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	201, // 34: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	202, // 35: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	202, // 36: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	74,  // 37: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	74,  // 38: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	202, // 39: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	36,  // 40: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	33,  // 41: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	202, // 42: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	35,  // 43: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 44: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	202, // 45: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	202, // 46: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	202, // 47: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	202, // 48: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	7,   // 49: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	39,  // 50: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	39,  // 51: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	34,  // 52: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	190, // 53: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	38,  // 54: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 55: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	44,  // 56: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 57: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	34,  // 58: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	29,  // 59: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	201, // 60: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 61: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	34,  // 62: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	47,  // 63: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	201, // 64: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	202, // 65: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	48,  // 66: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	48,  // 67: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	202, // 68: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	201, // 69: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 70: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	201, // 71: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	201, // 72: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	202, // 73: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	51,  // 74: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	53,  // 75: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	34,  // 76: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	201, // 77: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	202, // 78: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	52,  // 79: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	52,  // 80: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	35,  // 81: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	202, // 82: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	202, // 83: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	202, // 84: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	51,  // 85: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	48,  // 86: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	201, // 87: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	202, // 88: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	57,  // 89: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	58,  // 90: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	56,  // 91: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	202, // 92: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	191, // 93: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	202, // 94: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	192, // 95: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	50,  // 96: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	61,  // 97: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	34,  // 98: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	62,  // 99: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	62,  // 100: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	201, // 101: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	66,  // 102: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	65,  // 103: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	201, // 104: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	201, // 105: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	69,  // 106: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	70,  // 107: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	71,  // 108: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	193, // 109: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	194, // 110: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	201, // 111: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	202, // 112: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	202, // 113: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	201, // 114: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 115: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	75,  // 116: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 117: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	195, // 118: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	196, // 119: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 120: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 121: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 122: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 123: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 124: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 125: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	27,  // 126: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 127: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	94,  // 128: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 129: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	94,  // 130: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 131: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 132: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 133: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	28,  // 134: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 135: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 136: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 137: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 138: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 139: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 140: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 141: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 142: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 143: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 144: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 145: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	202, // 146: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	202, // 147: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	197, // 148: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	198, // 149: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 150: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 151: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 152: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	202, // 153: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	202, // 154: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	202, // 155: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	201, // 156: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	146, // 157: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	146, // 158: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	201, // 159: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 160: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 161: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 162: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 163: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 164: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	201, // 165: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	202, // 166: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 167: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	202, // 168: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	171, // 169: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	174, // 170: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	175, // 171: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	201, // 172: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	175, // 173: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	174, // 174: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	174, // 175: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 176: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	200, // 177: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	185, // 178: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	174, // 179: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	185, // 180: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 181: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	66,  // 182: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	199, // 183: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	174, // 184: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 185: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	78,  // 186: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	126, // 187: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	76,  // 188: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 189: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 190: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 191: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 192: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 193: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 194: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	63,  // 195: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	67,  // 196: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	72,  // 197: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	80,  // 198: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	82,  // 199: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	84,  // 200: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	99,  // 201: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	86,  // 202: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	88,  // 203: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	95,  // 204: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	90,  // 205: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	92,  // 206: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	97,  // 207: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	101, // 208: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 209: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	105, // 210: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	107, // 211: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	109, // 212: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	111, // 213: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	113, // 214: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	115, // 215: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	117, // 216: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	119, // 217: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	121, // 218: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	128, // 219: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	130, // 220: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	132, // 221: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	134, // 222: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	136, // 223: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	138, // 224: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	140, // 225: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	142, // 226: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	144, // 227: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	147, // 228: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	149, // 229: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	151, // 230: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	153, // 231: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	155, // 232: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	157, // 233: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	159, // 234: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	161, // 235: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	163, // 236: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	165, // 237: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	167, // 238: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	169, // 239: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 240: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 241: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 242: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 243: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 244: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 245: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 246: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 247: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	172, // 248: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	186, // 249: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	176, // 250: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	183, // 251: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	178, // 252: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	180, // 253: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	188, // 254: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 255: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 256: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	127, // 257: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 258: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 259: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 260: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 261: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 262: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 263: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 264: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 265: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 266: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 267: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 268: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 269: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	85,  // 270: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	100, // 271: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	87,  // 272: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	89,  // 273: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	96,  // 274: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	91,  // 275: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	93,  // 276: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	98,  // 277: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	102, // 278: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 279: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	106, // 280: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	108, // 281: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	110, // 282: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	112, // 283: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	114, // 284: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	116, // 285: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	118, // 286: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	120, // 287: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	122, // 288: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	129, // 289: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	131, // 290: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	133, // 291: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	135, // 292: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	137, // 293: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	139, // 294: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	141, // 295: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	143, // 296: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	145, // 297: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	148, // 298: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	150, // 299: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	152, // 300: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	154, // 301: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	156, // 302: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	158, // 303: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	160, // 304: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	162, // 305: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	164, // 306: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	166, // 307: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	168, // 308: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	170, // 309: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 310: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 311: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 312: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 313: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 314: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 315: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 316: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 317: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	173, // 318: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	187, // 319: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	177, // 320: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	184, // 321: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	179, // 322: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	181, // 323: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	189, // 324: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	60,  // 325: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	256, // [256:326] is the sub-list for method output_type
-	186, // [186:256] is the sub-list for method input_type
-	186, // [186:186] is the sub-list for extension type_name
-	186, // [186:186] is the sub-list for extension extendee
-	0,   // [0:186] is the sub-list for field type_name
+	201, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	201, // 24: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	201, // 25: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	201, // 26: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	201, // 27: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 28: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	201, // 29: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	201, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	201, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	202, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	3,   // 33: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	201, // 34: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	201, // 35: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	202, // 36: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	202, // 37: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	74,  // 38: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	74,  // 39: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	202, // 40: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	36,  // 41: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	33,  // 42: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	202, // 43: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	35,  // 44: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 45: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	202, // 46: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	202, // 47: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	202, // 48: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	202, // 49: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	7,   // 50: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	39,  // 51: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	39,  // 52: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	34,  // 53: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	190, // 54: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	38,  // 55: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 56: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	44,  // 57: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 58: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	34,  // 59: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	29,  // 60: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	201, // 61: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 62: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	34,  // 63: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	47,  // 64: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	201, // 65: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	202, // 66: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	48,  // 67: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	48,  // 68: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	202, // 69: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	201, // 70: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 71: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	201, // 72: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	201, // 73: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	202, // 74: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	51,  // 75: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	53,  // 76: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	34,  // 77: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	201, // 78: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	202, // 79: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	52,  // 80: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	52,  // 81: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	35,  // 82: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	202, // 83: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	202, // 84: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	202, // 85: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	51,  // 86: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	48,  // 87: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	201, // 88: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	202, // 89: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	57,  // 90: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	58,  // 91: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	56,  // 92: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	202, // 93: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	191, // 94: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	202, // 95: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	192, // 96: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	50,  // 97: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	61,  // 98: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	34,  // 99: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	62,  // 100: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	62,  // 101: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	201, // 102: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	66,  // 103: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	65,  // 104: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	201, // 105: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	201, // 106: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	69,  // 107: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	70,  // 108: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	71,  // 109: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	193, // 110: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	194, // 111: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	201, // 112: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	202, // 113: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	202, // 114: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	201, // 115: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 116: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	75,  // 117: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 118: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	195, // 119: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	196, // 120: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 121: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 122: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 123: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 124: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 125: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 126: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	27,  // 127: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 128: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	94,  // 129: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 130: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	94,  // 131: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 132: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 133: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 134: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	28,  // 135: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 136: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 137: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 138: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 139: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 140: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 141: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 142: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 143: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 144: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 145: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 146: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	202, // 147: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	202, // 148: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	197, // 149: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	198, // 150: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 151: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 152: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 153: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	202, // 154: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	202, // 155: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	202, // 156: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	201, // 157: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	146, // 158: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	146, // 159: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	201, // 160: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 161: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 162: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 163: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 164: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 165: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	201, // 166: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	202, // 167: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 168: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	202, // 169: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	171, // 170: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	174, // 171: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	175, // 172: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	201, // 173: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	175, // 174: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	174, // 175: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	174, // 176: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 177: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	200, // 178: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	185, // 179: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	174, // 180: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	185, // 181: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 182: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	66,  // 183: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	199, // 184: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	174, // 185: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 186: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	78,  // 187: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	126, // 188: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	76,  // 189: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 190: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 191: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 192: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 193: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 194: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 195: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	63,  // 196: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	67,  // 197: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	72,  // 198: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	80,  // 199: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	82,  // 200: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	84,  // 201: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 202: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 203: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 204: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 205: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 206: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 207: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 208: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 209: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 210: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	105, // 211: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	107, // 212: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	109, // 213: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	111, // 214: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	113, // 215: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	115, // 216: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	117, // 217: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	119, // 218: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	121, // 219: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	128, // 220: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	130, // 221: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	132, // 222: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	134, // 223: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	136, // 224: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	138, // 225: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	140, // 226: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	142, // 227: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	144, // 228: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	147, // 229: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	149, // 230: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	151, // 231: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	153, // 232: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	155, // 233: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	157, // 234: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	159, // 235: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	161, // 236: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	163, // 237: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	165, // 238: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	167, // 239: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	169, // 240: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 241: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 242: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 243: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 244: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 245: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 246: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 247: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 248: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	172, // 249: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	186, // 250: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	176, // 251: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	183, // 252: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	178, // 253: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	180, // 254: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	188, // 255: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 256: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 257: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	127, // 258: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 259: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 260: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 261: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 262: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 263: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 264: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 265: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 266: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 267: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 268: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 269: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 270: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 271: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 272: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 273: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 274: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 275: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 276: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 277: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 278: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	102, // 279: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 280: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	106, // 281: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	108, // 282: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	110, // 283: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	112, // 284: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	114, // 285: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	116, // 286: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	118, // 287: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	120, // 288: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	122, // 289: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	129, // 290: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	131, // 291: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	133, // 292: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	135, // 293: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	137, // 294: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	139, // 295: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	141, // 296: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	143, // 297: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	145, // 298: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	148, // 299: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	150, // 300: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	152, // 301: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	154, // 302: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	156, // 303: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	158, // 304: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	160, // 305: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	162, // 306: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	164, // 307: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	166, // 308: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	168, // 309: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	170, // 310: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 311: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 312: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 313: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 314: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 315: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 316: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 317: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 318: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	173, // 319: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	187, // 320: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	177, // 321: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	184, // 322: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	179, // 323: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	181, // 324: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	189, // 325: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	60,  // 326: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	257, // [257:327] is the sub-list for method output_type
+	187, // [187:257] is the sub-list for method input_type
+	187, // [187:187] is the sub-list for extension type_name
+	187, // [187:187] is the sub-list for extension extendee
+	0,   // [0:187] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

@@ -27,9 +27,10 @@ type holdups struct {
 
 // holdup is the part of a desktop that follows its own.
 type holdup struct {
-	heldSince clock.Time // zero while nothing waits
-	move      string     // of a drain
-	least     int64      // that it has had left to send
+	heldSince     clock.Time // zero while nothing waits
+	troubledSince clock.Time // zero while its guest has no trouble
+	move          string     // of a drain
+	least         int64      // that it has had left to send
 }
 
 // ownDiskFails reports whether requests wait for this node's disk, which a move or a failover would end.
@@ -67,7 +68,8 @@ func (d *desktop) waitsFor() string {
 func (a *Agent) followHoldups() {
 	var held []string
 	for name, d := range a.desktops {
-		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
+		if d.record.HostedBy(a.cfg.Self) && (d.waitsFor() != "" || d.heldSince != 0 || d.shunnedSince != 0 || d.record.HeldUp() != "" ||
+			d.guestTrouble() != "" || d.troubledSince != 0 || d.record.GuestTrouble() != "" || a.ledger.Draining(a.cfg.Self.Node)) {
 			held = append(held, name)
 		}
 	}
@@ -80,19 +82,37 @@ func (a *Agent) followHoldups() {
 	}
 }
 
-// reportHoldup keeps the ledger up to date with what the desktop waits for.
+// guestTrouble is empty in a ledger that is too old to record it.
+func (d *desktop) guestTrouble() string {
+	if d.machine == nil || d.record.Stopped || d.agent.ledger.Version < ledger.Version4 {
+		return ""
+	}
+	return d.machine.Trouble()
+}
+
+// reportHoldup keeps the ledger up to date with what keeps the desktop from running. An end is told at once.
 func (d *desktop) reportHoldup() {
-	cause := d.waitsFor()
-	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) < heldAfter {
-		return
+	known := ledger.Holdup{Epoch: d.record.Epoch, Cause: d.record.HeldUp(), Guest: d.record.GuestTrouble()}
+	news, cause, trouble := known, d.waitsFor(), d.guestTrouble()
+	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) >= heldAfter {
+		news.Cause = cause
+		if r := d.held.Replica(); r != nil && (r.Hung() || r.Unreadable()) {
+			d.agent.holdups.urgent = true
+		}
 	}
-	if d.held.Replica() != nil && (d.held.Replica().Hung() || d.held.Replica().Unreadable()) {
-		d.agent.holdups.urgent = true
+	// A guest that is paused, or between leases, cannot show that it has recovered.
+	if m := d.machine; m != nil && (m.Paused() || m.LeaseEnd() <= d.agent.now()) {
+		d.troubledSince = 0
+	} else if d.troubledSince = d.since(d.troubledSince, trouble != ""); d.agent.now().Sub(d.troubledSince) >= heldAfter {
+		news.Guest = trouble
 	}
-	if cause != d.record.HeldUp() && d.agent.ledger.Version >= ledger.GuardedSince {
-		d.propose(ledger.SetHoldup{Name: d.name, Holdup: ledger.Holdup{Epoch: d.record.Epoch, Cause: cause}})
+	if news != known && d.agent.ledger.Version >= ledger.GuardedSince {
+		d.propose(ledger.SetHoldup{Name: d.name, Holdup: news})
 	}
 }
+
+// FailoverAfter returns how long a host may be silent before its desktops boot elsewhere, by this node's settings.
+func (a *Agent) FailoverAfter() time.Duration { return a.cfg.FailoverAfter }
 
 // noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.
 func (d *desktop) noteProgress() {

@@ -52,6 +52,7 @@ type controlPage struct {
 	// Written by the daemon, and read only by daemons.
 	noted atomic.Uint64 // the pause command for which note holds, and below it the note's length
 	note  [512]byte
+	vitals
 }
 
 // A Request is something that a daemon asks of a guest.Emulator, and waits for.

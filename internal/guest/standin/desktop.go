@@ -116,6 +116,9 @@ func (d *desktop) loop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if d.control.Beat(p); p.MayRun() {
+			wait = min(wait, process.BeatWithin)
+		}
 		switch {
 		case p.Retired && (d.batch == nil || d.observer == nil):
 			return d.depart(ctx)

@@ -309,3 +309,32 @@ func TestAHostWhoseDiskIsOutWhileAPeerIsDownKeepsItsDesktop(t *testing.T) {
 		})
 	}
 }
+
+func TestAGuestThatDoesNotRunIsToldOfAndLeftAlone(t *testing.T) {
+	play(t, func(s stage) {
+		const why = "its process does not answer"
+		told := func() (actions []string) {
+			for e := range s.node("a/1").daemon.agent.State().Events.Backward {
+				if e.Action == ledger.ActionHeld || e.Action == ledger.ActionRunning {
+					actions = append(actions, e.Action)
+				}
+			}
+			return actions
+		}
+		guest := s.d.processes[len(s.d.processes)-1]
+		guest.trouble = why
+		s.keepsWriting(time.Second)
+		guest.trouble = ""
+		s.keepsWriting(2 * time.Second)
+		require.Empty(s, told(), "a moment's trouble is no news")
+
+		guest.trouble = why
+		s.until("the site hears of it", 2*soon, func() bool { return s.d.record.GuestTrouble() == why })
+		s.keepsWriting(s.failoverAfter + soon)
+		guest.trouble = ""
+		s.until("the site hears of its end", soon, func() bool { return s.d.record.GuestTrouble() == "" })
+		s.keepsWriting(time.Second)
+		require.Equal(s, []string{ledger.ActionRunning, ledger.ActionHeld}, told())
+		s.neverRebooted()
+	})
+}

@@ -36,7 +36,8 @@ type process struct {
 	exited  bool
 	doomed  bool // by a fault that its memory need not survive
 
-	running  bool // as of the last update
+	running  bool   // as of the last update
+	trouble  string // that a script has it report
 	thinking bool
 	requests []*request
 }
@@ -65,6 +66,7 @@ func (p *process) LeaseEnd() clock.Time     { return p.lease }
 func (p *process) Paused() bool             { return !p.resumed }
 func (p *process) Exited() bool             { return p.exited }
 func (p *process) PoweredOff() bool         { return false }
+func (p *process) Trouble() string          { return p.trouble }
 func (p *process) Lease(until clock.Time)   { p.change(func() { p.lease = until }) }
 func (p *process) Pause()                   { p.change(func() { p.resumed = false }) }
 func (p *process) Resume()                  { p.change(func() { p.resumed = true }) }

@@ -3,9 +3,9 @@
 
 import { moveDesktop } from './actions.js'
 import { h } from './dom.js'
-import { ago, bytes, date, seconds, span, word } from './format.js'
+import { ago, bytes, date, seconds, span } from './format.js'
 import { moveCard, moveTable } from './move.js'
-import { badge, button, card, empty, figures, muted, notice, row, staleness, table } from './parts.js'
+import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table, troubled } from './parts.js'
 import { href, may, poll } from './state.js'
 
 const recalledMoves = 1000
@@ -36,6 +36,12 @@ function standbys(name) {
 const stalls = d => d.stalls && card('Stalls', muted('Stops of over 500 ms'), table(['Cause', '#Length', '#Ended'],
   [...d.stalls].reverse().map(s => row({}, [s.rebooted && badge('rebooted', 'warn'), h('span.prose', {}, s.cause)], span(seconds(s.length)), muted(ago(s.ended))))))
 
+/** @param {Timestamp} time */
+function failover(time) {
+  const left = Math.ceil((Date.parse(time) - Date.now()) / 1000)
+  return ` Unless that returns, the desktop loses its memory and boots on another node ${left > 0 ? `in about ${span(left)}` : 'as soon as it can'}.`
+}
+
 /** @param {Record<string, string>} params */
 export function desktop({ name = '', move: id }) {
   const answer = poll('GetDesktop', { name, withDeleted: true }, 400), d = answer.value?.desktop
@@ -44,12 +50,13 @@ export function desktop({ name = '', move: id }) {
   const recalled = id && !kept && (d || answer.error) ? poll('ListMoves', { desktop: name, limit: recalledMoves }, 20000) : undefined
   const chosen = kept ?? recalled?.value?.moves?.find(m => m.id === id)
   const title = h('div.title', {}, h('h1', {}, h('a.muted', { href: href('desktops') }, 'Desktops'), muted(' / '), name),
-    d && badge(answer.error ? 'old' : word(d.state)), h('a', { id: 'history', href: href('history', { subject: name }) }, 'History'),
+    d && (answer.error ? badge('old') : stateBadge(d)), h('a', { id: 'history', href: href('history', { subject: name }) }, 'History'),
     d && may('helpdesk') && !d.deletion && button('Move…', () => moveDesktop(d), { id: 'move', class: 'primary' }))
   if (!d) return [title, staleness(answer) ?? empty('Finding it…'), chosen && moveCard(chosen)]
   return [
     title,
     staleness(answer),
+    !answer.error && troubled(d) && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver))),
     d.deletion && notice('warn', h('span', { id: 'deletion' },
       `Deleted by ${d.deletion.operator}, ${ago(d.deletion.deleted)}. It can be restored until ${date(d.deletion.until)}, with `, h('code', {}, `driftdesk desktop restore ${name}`), '.')),
     d.pin && notice('', h('span', { id: 'pin' }, `Pinned by ${d.pin.operator}`, d.pin.reason && [': ', h('bdi', {}, d.pin.reason)])),

@@ -2,7 +2,7 @@
 // What several views show alike.
 
 import { h, svg } from './dom.js'
-import { ago, num, sum } from './format.js'
+import { ago, num, sum, word } from './format.js'
 import { cluster, href, isOld, place } from './state.js'
 
 /** @typedef {import('./dom.js').Child} Child */
@@ -21,6 +21,15 @@ export const toneOf = word => tones[word] ?? 'idle'
 
 /** @param {string} text @param {string} [tone] */
 export const badge = (text, tone = tones[text]) => h('span.badge', { class: tone }, text)
+
+/**
+ * Every move holds its desktop for a moment, which is no fault.
+ * @param {{trouble?: string}} d
+ */
+export const troubled = d => Boolean(d.trouble && !d.trouble.startsWith('it is in a cutover'))
+
+/** @param {{state?: string, trouble?: string}} d */
+export const stateBadge = d => badge(word(d.state), troubled(d) ? 'bad' : undefined)
 
 /** @param {Child} title @param {Child} aside @param {Child[]} body */
 export const card = (title, aside, ...body) => h('section.card', {}, h('header', {}, h('h2', {}, title), h('div.aside', {}, aside)), ...body)

@@ -58,12 +58,12 @@ interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 interface Desktop {
   name: string, state?: string, site: string, host?: string, epoch: Uint64, replicas?: string[], user?: string, image?: string
   memoryBytes: Uint64, diskBytes: Uint64, overlayBytes?: Uint64, moves?: Move[], pin?: { operator: string, reason?: string }
-  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean }[], deletion?: Deletion
+  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp
 }
 
 interface DesktopSummary {
   name: string, site: string, hearsay?: boolean, state?: string, host?: string, user?: string, image?: string
-  memoryBytes?: Uint64, standbySites?: string[], move?: Move, degraded?: boolean, pinned?: boolean, deletion?: Deletion
+  memoryBytes?: Uint64, standbySites?: string[], move?: Move, degraded?: boolean, pinned?: boolean, deletion?: Deletion, trouble?: string
 }
 
 interface Standby { site: string, error?: string, keeper?: string, refreshed?: boolean, bytesBehind?: Uint64, compared?: Timestamp, diskAsOf?: Timestamp, obstacle?: string }

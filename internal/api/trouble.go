@@ -1,0 +1,38 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// failsOver returns about when a desktop whose host is down will boot elsewhere, and is otherwise zero.
+func failsOver(state *ledger.State, d *ledger.Desktop, after time.Duration) time.Time {
+	if host := state.Nodes[d.Host.Node]; host.Health == ledger.Down && !host.Heard.IsZero() && !d.Stopped && d.Attempt == nil && !d.Recovering() {
+		return host.Heard.Add(after)
+	}
+	return time.Time{}
+}
+
+// trouble says why a desktop is held or recovering. Its host's fault comes first, since that makes the host's last word old.
+func (v view) trouble() string {
+	switch state := v.state(); {
+	case state == apiv1.DesktopState_DESKTOP_STATE_RECOVERING:
+		return "its host has failed or given it up, and it boots again from its disk"
+	case state != apiv1.DesktopState_DESKTOP_STATE_HELD:
+		return ""
+	case !v.hostLive && v.hosting.Epoch == 0:
+		return fmt.Sprintf("its host %s is down", v.Host.Node)
+	case v.HeldUp() != "":
+		return "its disk requests wait for " + v.HeldUp()
+	case v.GuestTrouble() != "":
+		return v.GuestTrouble()
+	case v.Attempt != nil:
+		return "it is in a cutover to " + string(v.Attempt.To)
+	case v.hosting.Machine == nil:
+		return "it has no process just now"
+	}
+	return fmt.Sprintf("its host %s is not in touch with a majority of its site", v.Host.Node)
+}
