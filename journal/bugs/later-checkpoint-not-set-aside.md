@@ -10,8 +10,17 @@
 | The desktop booted before the review had answered, and got no new checkpoint until its next boot or move. A lost site would have cost every write since the restore | Its own epoch was below the old checkpoint's, so each new one was taken for a late message | A checkpoint, and a change of user, have the epoch in which the desktop is announced |
 
 400 random histories of restores, restarts at either site, moves inside a site and evictions then each set exactly the later checkpoints aside.
-An operator's `desktop delete` still erases the desktop's standbys, with a later checkpoint that they have not yet had cause to set aside. `TestADeletionAfterARestoreDropsNoLaterCheckpoint` shows this open bug.
+
+Three more ways were left, or found later. They went with the change to [lineages](../lineage.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `desktop delete` erased the standby with its later checkpoint, and `desktop restore` brought back only the backup's disk | A deletion brought no news of the restore | It brings the lineage, and waits for the failover that begins the branch |
+| One of 600 random histories of restores lost a checkpoint, even with that fix | The marks are counters and epochs, which a restored site uses again | A branch has a random ID |
+| Read in the code: a checkpoint that was borrowed from a neighbour replaced the node's own unchecked | A fifth place that ends a checkpoint | The same predicate |
+
+Those histories also showed an erasure that missed a checkpoint which was aside: its site had given the standby up, and so did not say in the next review that it had a copy. It now does.
 
 **Cost.** A search's answer has up to 16 positions more. An eviction that sets a checkpoint aside frees no disk until an operator removes it. While a restarted site waits for a silent one, its desktops' standbys give up only their memory.
 
-**Test.** `internal/lab/sim/superseded_test.go`, and `TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack`.
+**Test.** `superseded_test.go` and `restores_test.go` in `internal/lab/sim`, and `TestAHandoverIsNoEarlierThanTheCheckpointsOfADesktopWhoseEpochHasGoneBack`.

@@ -66,9 +66,11 @@ type checkpoints struct {
 
 // Moment describes a desktop that this node hosts, and whose overlay has just been read. The caller adds the root.
 func (f *Folders) Moment(name string, at time.Time) ledger.Checkpoint {
-	c := f.node.State().Desktop(name).Checkpoint(page.Hash{}, at)
+	rec := f.node.State().Desktop(name)
+	c := rec.Checkpoint(page.Hash{}, at)
 	if r := f.Replica(name); r != nil {
 		c.Acknowledged = ledger.Reach{Site: f.node.Site(), Position: r.Acknowledged()}
+		c.Disk.At = rec.Reached(r.Acknowledged())
 	}
 	return c
 }
@@ -124,7 +126,9 @@ func (h *Holding) noteDeparture(was *ledger.Desktop) {
 	switch a := rec.Attempt; {
 	case a == nil && !k.leaving.IsZero():
 		if rec.Presence == ledger.Away && rec.Spec.ID == was.Spec.ID && h.replica != nil && h.replica.Usable() && slices.Contains(was.Replicas, h.node.Self) {
-			h.SpreadCheckpoint(was.Checkpoint(h.replica.Tree().Root(), k.leaving))
+			c := was.Checkpoint(h.replica.Tree().Root(), k.leaving)
+			c.Disk.At = was.Reached(h.replica.Held())
+			h.SpreadCheckpoint(c)
 		}
 		k.leaving = time.Time{}
 	case a == nil || a.Inbound() || a.From != h.node.Self || !k.leaving.IsZero():
@@ -140,6 +144,9 @@ func (h *Holding) SyncCheckpoint() {
 	k, rec := &h.checkpoints, h.record
 	if h.replica == nil || h.replicaID != rec.Spec.ID || !slices.Contains(rec.Copies(), h.node.Self.Node) {
 		return
+	}
+	if next := k.wanted; next != nil && rec.KeptBy(h.node.Self) {
+		h.folders.trace(ledger.Trace{Name: h.name, ID: h.replicaID, Descent: next.Descent(), Resumptions: next.Resumptions}, func() {})
 	}
 	if k.wanted != nil && k.mark == nil && !h.node.State().Orphaned(rec) && h.replica.Holds(k.wanted.Root) {
 		k.mark = new(h.replica.Store().Mark())

@@ -72,6 +72,7 @@ type Folders struct {
 
 	holdings   map[string]*Holding
 	removing   map[string]bool // folders, in which no replica opens meanwhile
+	tracing    map[string]bool // names for which a Trace is in flight
 	found      bool            // the daemon found a folder as it started
 	copied     []string        // those of them that the last daemon did not write
 	swept      bool            // every one of them is in use, or on its way out
@@ -83,7 +84,7 @@ type Folders struct {
 
 // Open reads the data folder. It blocks.
 func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
-	f := &Folders{node: node, port: p, cfg: cfg, holdings: map[string]*Holding{}, removing: map[string]bool{}, loans: loans{lent: map[string]*loan{}}}
+	f := &Folders{node: node, port: p, cfg: cfg, holdings: map[string]*Holding{}, removing: map[string]bool{}, tracing: map[string]bool{}, loans: loans{lent: map[string]*loan{}}}
 	f.reaper = newReaper(f)
 	if err := vfs.EnsureDir(cfg.FS, f.desktopsDir()); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,10 +23,17 @@ const (
 	maxErasing = 8
 )
 
+var errLater = errors.New("it has a later checkpoint, which a sweep has yet to set aside")
+
 // The messages by which a deletion reaches the sites that may hold a standby. Any node answers for its site.
 type (
 	// Purge asks a site to erase what it holds of a desktop.
-	Purge struct{ ledger.Sighting }
+	// A deletion can be undone, so it brings what tells a checkpoint that is later than the desktop's disk (R8).
+	Purge struct {
+		ledger.Sighting
+		Descent     ledger.Descent     `cbor:",omitzero"`
+		Resumptions ledger.Resumptions `cbor:",omitempty"`
+	}
 
 	// Purged says that all its nodes have.
 	Purged struct{ ledger.Sighting }
@@ -140,9 +148,13 @@ func (s *reaper) purges() (letters []outbox.Letter) {
 		epoch cluster.Epoch
 	}
 	state := s.node.State()
-	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return len(e.Sites) > 0 && !state.Desktop(e.Name).Held }) {
+	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return len(e.Sites) > 0 && !state.Unsettled(state.Desktop(e.Name)) }) {
+		purge := Purge{Sighting: e.Sighting}
+		if rec := state.Desktop(e.Name); rec.Spec.ID == e.ID {
+			purge.Descent, purge.Resumptions = rec.Descent(), rec.Resumptions
+		}
 		for _, site := range e.Sites {
-			letters = append(letters, outbox.Letter{To: site, About: deletion{e.Key(), e.Epoch}, Message: Purge{e.Sighting}})
+			letters = append(letters, outbox.Letter{To: site, About: deletion{e.Key(), e.Epoch}, Message: purge})
 		}
 	}
 	return letters
@@ -171,7 +183,9 @@ func (s *reaper) erase(e ledger.Erasure, c *chore) {
 	var err error
 	s.folders.removing[dir] = true
 	s.node.Loop.Go(func() {
-		if err = s.folders.removeFolder(dir); err == nil {
+		if s.folders.holdsLater(rec, dir) {
+			err = errLater
+		} else if err = s.folders.removeFolder(dir); err == nil {
 			err = s.folders.cfg.Erase(e)
 		}
 	}, func() {
@@ -194,11 +208,13 @@ func (s *reaper) purge(from cluster.Node, p Purge) {
 	} else if s.twins[p.Name] == p.Sighting && rec.Site != p.Site && rec.Epoch < p.Epoch {
 		return // the standby is the real desktop's
 	} else if !s.node.State().Heeded(p.Sighting) {
-		port.ProposeOnce(s.node, ledger.Purge(p), nil)
+		if !s.folders.trace(ledger.Trace{Name: p.Name, ID: p.ID, Descent: p.Descent, Resumptions: p.Resumptions}, func() { s.purge(from, p) }) {
+			port.ProposeOnce(s.node, ledger.Purge{Sighting: p.Sighting}, nil)
+		}
 	} else if e, _ := s.node.State().Erasure(p.Name, p.ID); p.Deleted && s.node.State().MustEraseAside(p.Name, p.ID) {
 		port.ProposeOnce(s.node, ledger.EraseAside{Name: p.Name, ID: p.ID}, nil)
 	} else if len(e.Nodes) == 0 {
-		s.node.Send(from, Purged(p))
+		s.node.Send(from, Purged{p.Sighting})
 	}
 }
 

@@ -7,15 +7,30 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
-// superseded reports whether the checkpoint that is kept may be later than the disk that its desktop went on from, and has yet to be set aside (R7).
+// superseded reports whether the checkpoint that is kept may be later than the disk that its desktop went on from, and has yet to be set aside (R8).
 func (h *Holding) superseded() bool {
-	k, rec := &h.checkpoints, h.record
-	if k.kept == nil || k.kept.Shelved {
+	k := &h.checkpoints
+	return k.kept.undoneBy(h.record) || k.wanted != nil && k.kept.undoneBy(k.wanted)
+}
+
+// undoneBy reports whether a checkpoint, which may be nil, must be set aside before the desktop or its next checkpoint takes its place.
+func (m *manifest) undoneBy(successor interface{ Undid(ledger.Checkpoint) bool }) bool {
+	return m != nil && !m.Shelved && successor.Undid(m.Checkpoint)
+}
+
+// trace passes a desktop's descent on to the site's other nodes, through the ledger. It reports whether that is yet to be done.
+func (f *Folders) trace(c ledger.Trace, done func()) bool {
+	if !c.IsNews(f.node.State()) {
 		return false
 	}
-	c, next := k.kept.Checkpoint, k.wanted
-	passedOver := rec.PassedOver(c) && rec.Revival.Epoch > c.Rewound // the operator may not have been shown it
-	return passedOver || rec.WentBackFrom(c) || next != nil && (next.Rewound > c.Rewound || next.Resumptions.Lack(c))
+	if !f.tracing[c.Name] {
+		f.tracing[c.Name] = true
+		f.node.Propose(c, func(error) {
+			delete(f.tracing, c.Name)
+			done()
+		})
+	}
+	return true
 }
 
 // restoreMark gives a new checkpoint the mark that is known here, if it is from a later epoch.
@@ -73,9 +88,5 @@ func (f *Folders) holdsLater(rec *ledger.Desktop, dir string) bool {
 		return false
 	}
 	m, _, _ := latestManifest(f.cfg.FS, path.Join(dir, "checkpoints"))
-	if m == nil || m.Shelved {
-		return false
-	}
-	c := m.Checkpoint
-	return rec.WentBackFrom(c) || rec.PassedOver(c) && c.Rewound < max(rec.Revival.Epoch, c.Epoch+1)
+	return m.undoneBy(rec)
 }

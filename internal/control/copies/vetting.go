@@ -99,6 +99,8 @@ func (h *Holding) obtain(m manifest, lenders []cluster.Node) {
 	case h.replica.Holds(m.Checkpoint.Root) && m.DiskBytes <= h.diskBytes: // which takes no space
 		k.wanted, k.mark = &m.Checkpoint, new(h.replica.Store().Mark())
 		h.desktop.Reconcile()
+	case k.kept.undoneBy(m.Checkpoint):
+		h.shelveCheckpoint()
 	case h.node.Now() >= k.borrowAgain && h.folders.loans.borrowing < maxBorrowing:
 		h.borrow(m, lenders, func(err error) {
 			if err != nil && !errors.Is(err, ledger.ErrStale) {

@@ -85,6 +85,9 @@ func (c Accept) apply(t *txn) error {
 		if t.Version < Version4 {
 			a.History.Booted = 0
 		}
+		if t.Version < Version4 {
+			a.History.Lineage = nil
+		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()
 		}
@@ -204,6 +207,9 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		t.announce(d)
 	}
 	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
+	if a.From.Node.Site() != t.Site {
+		t.land(d)
+	}
 	d.Host, d.Revoked, d.Shunned = a.Replicas[0], a.Revoked, nil
 	d.Floor, d.Stopped, d.Started, d.Overlap = a.Floor, a.Stopped, true, 0
 	if !a.Revoked {
@@ -219,7 +225,9 @@ func (t *txn) depart(d *Desktop, a *Attempt) {
 		d.vacate()
 		d.Purged = a.Epoch
 	}
+	left := d.Descent()
 	d.Presence, d.Site, d.Epoch, d.History = Away, a.To.Site(), a.Epoch, History{}
+	t.trace(d, left)
 	d.Term = store.Term{Epoch: d.Highest, Index: t.Index}
 	t.feed(d, a.Epoch)
 	d.Worth, d.Valued, d.Shunned = Likely, t.now, nil

@@ -118,6 +118,9 @@ type Desktop struct {
 	// Leave does the same for one failover, and says which disks that may do without. It is replaced, never changed.
 	Leave Leave `cbor:",omitzero"`
 
+	// Landed is the epoch in which a Resident came from another site. Traced is that of the Lineage of a desktop that is Away.
+	Landed, Traced cluster.Epoch `cbor:",omitempty"`
+
 	// Salvaged is the latest epoch that such a failover began. A damaged copy from before may hold writes that no other has.
 	Salvaged cluster.Epoch `cbor:",omitempty"`
 

@@ -47,6 +47,7 @@ type History struct {
 
 	Marks map[aspect]mark `cbor:",omitempty"` // replaced, never changed
 
+	Lineage     Lineage     `cbor:",omitempty"`
 	Resumptions Resumptions `cbor:",omitempty"`
 
 	Twins []Twin `cbor:",omitempty"` // replaced, never changed

@@ -180,7 +180,7 @@ func (c Start) apply(t *txn) error {
 			t.stall(&d.History, o)
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
-		if t.Version >= Version4 {
+		if t.root(d); t.Version >= Version4 {
 			d.Booted = d.Epoch
 		}
 		return nil

@@ -113,6 +113,7 @@ func (c LoseSite) apply(t *txn) error {
 // resume closes an attempt towards a lost site as STAYED. That site may have told the registrars of later epochs than the one that goes on here.
 func (t *txn) resume(d *Desktop) {
 	d.Highest += epochLead
+	t.fork(d, startOf(d.Attempt.Epoch))
 	d.Attempt, d.Outranks = nil, d.Highest
 	t.announce(d)
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/lineage"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -28,6 +28,9 @@ type Checkpoint struct {
 	Access  Access        `cbor:",omitzero"`
 	Rewound cluster.Epoch `cbor:",omitempty"`
 
+	// Disk is where its last acknowledged write lies in the desktop's lineage.
+	Disk lineage.Copy[store.Position] `cbor:",omitzero"`
+
 	// Acknowledged is how far its writes were, if that is known. Resumptions are those of the desktop until then.
 	Acknowledged Reach       `cbor:",omitzero"`
 	Resumptions  Resumptions `cbor:",omitempty"`
@@ -35,9 +38,12 @@ type Checkpoint struct {
 	HandedOver Revocation `cbor:",omitzero"` // the latest that its site knew of
 }
 
-// Checkpoint describes a resident whose overlay had the root at the given time.
+// Checkpoint describes a resident whose overlay had the root at the given time. The caller adds the disk's position.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
-	return Checkpoint{root, d.Sighting().Epoch, at, d.Stopped, d.Commute, Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin}, d.Rewound, Reach{}, d.Resumptions, d.HandedOver}
+	return Checkpoint{
+		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin},
+		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver,
+	}
 }
 
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
@@ -61,15 +67,6 @@ type Revival struct {
 	Root      page.Hash
 	FromEpoch cluster.Epoch
 	At        time.Time
-}
-
-// PassedOver reports whether a checkpoint is from before the desktop's recovery, done or under way, and later than the one that is used.
-func (d *Desktop) PassedOver(c Checkpoint) bool {
-	r := d.Revival
-	if next := d.Recovery; next != nil && !next.Discard {
-		r = Revival{c.Epoch + 1, next.Checkpoint.Root, next.Checkpoint.Epoch, next.Checkpoint.At}
-	}
-	return c.Epoch < r.Epoch && c.Root != r.Root && cmp.Or(cmp.Compare(c.Epoch, r.FromEpoch), c.At.Compare(r.At)) > 0
 }
 
 // Adopt makes its proposer the keeper of an orphaned standby, so that it can put its checkpoint back. The sighting is the latest of the desktop.
@@ -186,6 +183,10 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 	t.Revoked.enforce(&d.Access)
 	d.Presence, d.Site, d.Floor, d.Stopped, d.Overlap = Resident, t.Site, r.Floor, was.Stopped, 0
 	d.renew(t.Index)
+	if t.Version >= Version4 {
+		d.Lineage = was.resumed(t.branchID(d.Name, 0))
+	}
+	t.land(d)
 	revision := uint64(d.Epoch) // above any that the lost site gave
 	if t.Guarded() {
 		d.Revival = Revival{d.Epoch, was.Root, was.Epoch, was.At}

@@ -153,7 +153,7 @@ func (s *State) Roll(site cluster.Site, after string, limit int, all bool) []Sig
 	}) {
 		d := s.Desktops[name]
 		seen := d.News()
-		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former) > 0; d.Held {
+		if seen.Standby = all && d.Presence == Away && len(d.Replicas)+len(d.Former)+len(s.KeepingAside(name, d.Spec.ID)) > 0; d.Held {
 			seen.Epoch, seen.Deleted, seen.Sole = d.Unproven, false, false
 		}
 		if roll = append(roll, seen); len(roll) == limit {

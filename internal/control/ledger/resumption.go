@@ -1,14 +1,29 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// A site that was restored from a backup looks, from inside, like one that lost its power. But a checkpoint elsewhere
-// may have been taken after a write that its disks no longer have, and the checkpoint's node can tell (R8).
+// Protocol version 3 has no lineages, and tells by marks whether a desktop has gone back from a checkpoint: Rewound, Revival and Resumptions.
+// They are kept up for its nodes, and decide where a lineage cannot: for a checkpoint that is older than it, or that such a node has passed on (R9).
+
+// markedSince reports whether the marks show that the desktop has gone on, or is about to, from a disk that may be earlier than the checkpoint's.
+func (d *Desktop) markedSince(c Checkpoint) bool {
+	r := d.Revival
+	if next := d.Recovery; next != nil && !next.Discard {
+		r = Revival{c.Epoch + 1, next.Checkpoint.Root, next.Checkpoint.Epoch, next.Checkpoint.At}
+	}
+	passedOver := max(c.Epoch, c.Rewound) < r.Epoch && c.Root != r.Root && cmp.Or(cmp.Compare(c.Epoch, r.FromEpoch), c.At.Compare(r.At)) > 0
+	return passedOver || Checkpoint{Rewound: d.Rewound, Resumptions: d.Resumptions}.markedSince(c)
+}
+
+func (c Checkpoint) markedSince(old Checkpoint) bool {
+	return c.Rewound > old.Rewound || c.Resumptions.Lack(old)
+}
 
 const keptResumptions = 16
 
@@ -53,5 +68,6 @@ func (rs Resumptions) with(r Resumption) Resumptions {
 func (t *txn) noteResumption(d *Desktop, c Assign) {
 	if t.Guarded() && (c.Certainty != Sure || d.Floor == store.Position{}) {
 		d.Resumptions = d.Resumptions.with(Resumption{Reach{t.Site, c.From}, d.Epoch})
+		t.fork(d, d.Reached(c.From))
 	}
 }

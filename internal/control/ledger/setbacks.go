@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // Setbacks are what a checkpoint from before them must not undo, or be undone by (R7). They go with a desktop, and with each sighting of it.
@@ -26,11 +27,6 @@ func (s *Setbacks) merge(other Setbacks) {
 	}
 }
 
-// WentBackFrom reports whether the desktop is known to have gone on from a disk that may be earlier than the checkpoint's (R7, R8).
-func (h *History) WentBackFrom(c Checkpoint) bool {
-	return h.Rewound > c.Rewound || h.Resumptions.Lack(c)
-}
-
 // noteTrashed lets the news of a deletion outlive this site.
 func (t *txn) noteTrashed(d *Desktop) {
 	if t.Guarded() {
@@ -45,6 +41,7 @@ func (t *txn) rewind(d *Desktop) {
 		return
 	}
 	d.discontinue("site.recover")
+	t.fork(d, store.Position{})
 	d.Rewound = max(d.Rewound+1, d.Highest)
 	for _, site := range d.Standbys {
 		if !t.LostSites[site] {

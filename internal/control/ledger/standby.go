@@ -118,6 +118,7 @@ type Discard struct {
 	Term store.Term
 
 	// These are what its desktop's site has just said. By them each node tells whether to set its checkpoint aside (R7, R8).
+	Descent     Descent     `cbor:",omitzero"`
 	Setbacks    Setbacks    `cbor:",omitzero"`
 	Resumptions Resumptions `cbor:",omitempty"`
 }
@@ -130,6 +131,9 @@ func (c Discard) apply(t *txn) error {
 		if d.vacate(); t.Guarded() {
 			d.merge(c.Setbacks)
 			d.Resumptions = c.Resumptions
+		}
+		if c.Descent.follows(d.Descent()) {
+			t.trace(d, c.Descent)
 		}
 		return nil
 	})

@@ -46,6 +46,7 @@ func (t *txn) agree() {
 	}
 	if len(t.Lineage) == 0 {
 		t.branch()
+		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && t.Version >= Version4 }, t.root)
 	}
 	t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
 }

@@ -51,6 +51,13 @@ func (l Lineage[P]) Tip() ID {
 	return l[len(l)-1].ID
 }
 
+// Has reports whether the branch is one of those that the lineage remembers.
+func (l Lineage[P]) Has(branch ID) bool { return l.index(branch) >= 0 }
+
+func (l Lineage[P]) index(branch ID) int {
+	return slices.IndexFunc(l, func(b Branch[P]) bool { return b.ID == branch })
+}
+
 // Fork returns the lineage of what goes on from a position, which may lie before the present branch began.
 func (l Lineage[P]) Fork(id ID, from P) Lineage[P] {
 	forked := append(slices.Clone(l[max(len(l)+1-Kept, 0):]), Branch[P]{id, from})
@@ -84,7 +91,7 @@ const (
 
 // Judge returns the kinship of the copy that has a position on a branch.
 func (l Lineage[P]) Judge(branch ID, at P) Kinship {
-	next := 1 + slices.IndexFunc(l, func(b Branch[P]) bool { return b.ID == branch })
+	next := 1 + l.index(branch)
 	switch {
 	case len(l) == 0:
 		return Unknown

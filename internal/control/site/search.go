@@ -54,6 +54,7 @@ type (
 
 		// Held means that its site may have been restored, so that it may have setbacks which it does not know of yet (N5).
 		Held        bool               `cbor:",omitempty"`
+		Descent     ledger.Descent     `cbor:",omitzero"`
 		Resumptions ledger.Resumptions `cbor:",omitempty"`
 
 		// Registrar means that the site is told of the desktop's moves, and Final that it would know of any desktop of the name.
@@ -84,7 +85,7 @@ func (a *Agent) locate(q Locate) Located {
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started
-	l.Held, l.Resumptions = rec.Held, rec.Resumptions
+	l.Held, l.Descent, l.Resumptions = rec.Held, rec.Descent(), rec.Resumptions
 	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
 		l.Node = a.cfg.Self.Node
 	}
@@ -196,6 +197,6 @@ func (s *search) end(l Located, err error) {
 
 // Eviction returns the command that gives up a standby of the desktop that was found, unless that may be its last copy (R2).
 func (l Located) Eviction(standby *ledger.Desktop) (_ ledger.Discard, may bool) {
-	c := ledger.Discard{Name: standby.Name, Term: standby.Term, Setbacks: l.Setbacks, Resumptions: l.Resumptions}
+	c := ledger.Discard{Name: standby.Name, Term: standby.Term, Descent: l.Descent, Setbacks: l.Setbacks, Resumptions: l.Resumptions}
 	return c, l.ID == standby.Spec.ID && !l.Hostless && !l.Held
 }

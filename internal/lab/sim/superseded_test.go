@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -19,15 +19,17 @@ func (s stage) backsUp() (restore func()) {
 	backups, disk, record := s.backups(), s.d.disk.clone(), s.d.record
 	return func() {
 		s.reboots(func(n *node) {
-			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = backups[n], disk.clone(), record, 0, 0
+			n.fs, s.d.disk, s.d.record, s.d.epoch, s.d.index = backups[n].Clone(), disk.clone(), record, 0, 0
 		})
 	}
 }
 
 // evicts has site b give up its standby as a node that is short of disk does, and reports whether it may.
-func (s stage) evicts() (may bool) {
+func (s stage) evicts() bool { return s.evictsAt("b") }
+
+func (s stage) evictsAt(at cluster.Site) (may bool) {
 	var asked bool
-	keeper := s.node(s.record("b/1").Host.Node).daemon
+	keeper := s.node(s.record(s.site(at)[0].name).Host.Node).daemon
 	keeper.post(func() {
 		rec := keeper.agent.State().Desktop(s.d.name)
 		keeper.agent.Vouch(rec.Name, pki.TokenID{}, func(l site.Located, err error) {
@@ -137,24 +139,52 @@ func TestACheckpointByAHostsNewDaemonIsNotReplacedAfterARestore(t *testing.T) {
 
 // The deletion can be undone, but that brings back only the disk from the backup.
 func TestADeletionAfterARestoreDropsNoLaterCheckpoint(t *testing.T) {
-	var kept bool
-	require.NoError(t, staged(withStandbys, func(s stage) {
-		restore := s.backsUp()
-		s.keepsWriting(time.Second)
+	for name, deletes := range map[string]func(s stage, restore func()){
+		"at rest": func(s stage, restore func()) {
+			restore()
+			s.rest()
+			s.d.trash(time.Hour)
+		},
+		"on a node whose daemon is down": func(s stage, restore func()) {
+			restore()
+			s.rest()
+			s.stormy = true
+			s.after(soon, pick(s.world, s.site("b")...).crashDaemon().heal)
+			s.d.trash(time.Hour)
+		},
+		"before the failover has ended": func(s stage, restore func()) {
+			stuck := lose[site.Reading](s)
+			s.after(2*soon, func() { s.d.trash(time.Hour) })
+			s.after(3*soon, stuck.stop)
+			s.after(4*soon, func() { s.d.restore() })
+			s.after(5*soon, func() { s.d.power(true) })
+			restore()
+			s.d.trash(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				restore := s.backsUp()
+				s.keepsWriting(time.Second)
+				s.checkpoints()
+				s.doubtful = true
+				deletes(s, restore)
+				s.run(3 * soon)
+				require.NotNil(s, s.d.record.Deletion)
+				require.Empty(s, s.record("b/1").Replicas)
+				s.hasSetLaterAside(s.site("b")...)
+				s.d.remove()
+			})
+		})
+	}
+}
+
+func TestADeletionAfterAPowerCutSetsNoCheckpointAside(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
 		s.checkpoints()
-		restore()
-		s.rest()
-		for _, n := range s.site("b") {
-			require.True(s, n.holds(s.d), n)
-		}
+		s.reboots(func(*node) {})
 		s.d.trash(time.Hour)
-		s.rest()
-		s.run(3 * soon)
-		require.NotNil(s, s.d.record.Deletion)
-		kept = slices.ContainsFunc(s.site("b"), func(n *node) bool { return n.holds(s.d) })
+		s.until("the standby is erased", 2*soon, func() bool { return !slices.ContainsFunc(s.site("b"), func(n *node) bool { return n.holds(s.d) }) })
 		s.d.remove()
-	})(1, nil))
-	openbug.Shows(t, "later-checkpoint-not-set-aside", func(t openbug.T) {
-		require.True(t, kept, "the only copy of the writes since the backup")
 	})
 }
