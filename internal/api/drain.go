@@ -126,7 +126,7 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 			drain := s.describeDrain(state, node, own)
 			drain.RemovalOvertaken = drain.GetRemoving() && state.Countermanded(s.order(ctx, ledger.StartDrain{Node: node, Removing: true}, string(node)))
 			drains, left = append(drains, drain), append(left, own)
-			if n := state.Nodes[node]; n.Health == ledger.Up && n.Version >= ledger.MendsSince {
+			if state.Nodes[node].Health == ledger.Up {
 				up = append(up, node)
 			}
 		}

@@ -71,7 +71,7 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 		return nil, err
 	}
 	var health ledger.Health
-	var c ledger.Command = ledger.LoseNode{Node: node}
+	var c ledger.Command = ledger.LoseNode{Node: node} // which frees an old ledger that the node holds back
 	var back error
 	var aside []string
 	found, stakes, left := findings{}, risks{}, 0
@@ -152,7 +152,7 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 	proof, proven := s.proveLoss(ctx, lost), false
 	waiting := ledger.NewState(s.self.Site()) // a copy of what the cutovers to that site need
 	err := s.read(func(state *ledger.State) {
-		look, waiting.Version, waiting.LostSites = s.Site.Agent.Look(), state.Version, maps.Clone(state.LostSites)
+		look, waiting.LostSites = s.Site.Agent.Look(), maps.Clone(state.LostSites)
 		_, proven = state.LossProofs[lost]
 		for name, d := range state.Desktops {
 			if d.LeavingFor(lost) {
@@ -169,11 +169,10 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 	}
 	waiting.LostSites[lost] = true
 	known := s.sightingsOf(ctx, waiting, func(*ledger.Desktop) bool { return true })
-	found, stakes, c := findings{}, risks{}, ledger.LoseSite{Site: lost}
+	found, stakes := findings{}, risks{}
 	for name, d := range waiting.Desktops {
 		switch seen := known.highest(name); {
 		case waiting.MovedOn(d, lost, seen):
-			c.Elsewhere = append(c.Elsewhere, seen)
 			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved on to site %s, and stay there", seen.Site)), name)
 			continue
 		case len(known.unreachable) > 0:
@@ -195,15 +194,11 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 		}
 	})
 	switch {
-	case err != nil || !confirm || done && (proven || proof == cluster.Proof{} || !waiting.Guarded()):
+	case err != nil || !confirm || done && (proven || proof == cluster.Proof{}):
 	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
 		err = unavailable("node %s stood still for too long to act on the order", s.self)
-	case waiting.Guarded():
-		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
-	case len(known.unreachable) > 0 && len(stakes) > 0: // this ledger would resume them at once
-		err = noQuorum(cluster.Site(known.unreachable[0]))
 	default:
-		err = s.applyNow(ctx, c, string(lost))
+		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
 	return &apiv1.DeclareLostResponse{Consequences: found.sentences(), Risks: stakes.list()}, err
 }

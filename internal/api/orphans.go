@@ -61,7 +61,7 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 	var registrar cluster.Site
 	s.Site.Do(func() { registrar = s.Site.Agent.State().Registrar(name) })
 	answer, err := s.ListSightings(ctx, &apiv1.ListSightingsRequest{Site: string(registrar), Names: []string{name}})
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // the release before keeps no lost desktop's name
+	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(answer.GetSightings(), func(seen *apiv1.Sighting) bool {
@@ -144,12 +144,13 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 			return ledger.Recover{}, errorf(connect.CodeFailedPrecondition, "desktop %s could not boot, since no node that answers has all the layers under its disk: "+
 				"start a node that has them, or import the same disk again as an image", lost.GetName())
 		}
-		adopt, guarded := ledger.Adopt{Sighting: sightingOf(lost)}, false
+		var adopt ledger.Adopt
+		var guarded bool
 		s.Site.Do(func() {
-			adopt, guarded = s.Site.Agent.Copies().Adoption(adopt.Sighting), s.Site.Agent.State().Guarded()
+			adopt, guarded = s.Site.Agent.Copies().Adoption(sightingOf(lost)), s.Site.Agent.State().Guarded()
 		})
-		if c.GetEpoch() < lost.GetDeletedEpoch() && !guarded {
-			return ledger.Recover{}, fmt.Errorf("desktop %s was deleted after its checkpoint, and to bring it back deleted %w", lost.GetName(), ledger.ErrTooNew)
+		if !guarded { // such a ledger would forget a deletion
+			return ledger.Recover{}, fmt.Errorf("to recover desktop %s %w", lost.GetName(), ledger.ErrTooNew)
 		}
 		if err := s.commit(ctx, adopt); err != nil {
 			return ledger.Recover{}, err

@@ -272,13 +272,8 @@ func (s *server) repair(ctx context.Context, p *recovery, accepted risks) ([]str
 		}
 		said.add(r.statement, r.desktop.Name)
 	}
-	switch {
-	case len(permit.Leaves) == 0:
+	if len(permit.Leaves) == 0 {
 		return said.sentences(), nil
-	case p.guarded:
-		return said.sentences(), s.applyNow(ctx, permit, string(s.self.Site()))
-	case len(permit.Leaves) < p.failovers:
-		return nil, unavailable("site %s can only free all its failovers at once until it is upgraded, and some are not in the plan: repeat the command", s.self.Site())
 	}
-	return said.sentences(), s.applyNow(ctx, ledger.Salvage{}, string(s.self.Site()))
+	return said.sentences(), s.applyNow(ctx, permit, string(s.self.Site()))
 }

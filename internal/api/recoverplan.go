@@ -19,12 +19,10 @@ type recovery struct {
 	known sightings
 	left  []ledger.Sighting
 
-	// Otherwise: the desktops that are stuck, and how many failovers have any disk to go on with.
-	repairs   []repair
-	failovers int
-	look      ledger.Look
-	guarded   bool
-	review    uint64 // the round of the one that is under way
+	// Otherwise: the desktops that are stuck.
+	repairs []repair
+	look    ledger.Look
+	review  uint64 // the round of the one that is under way
 }
 
 // A repair frees a desktop's failover, or its disk from a rotten block, or reports it as lost.
@@ -44,13 +42,11 @@ func withoutAnyDisk(state *ledger.State) string {
 func (s *server) planRepairs() (*recovery, error) {
 	p, found := &recovery{plan: plan{risks: risks{}}}, findings{}
 	err := s.read(func(state *ledger.State) {
-		p.look, p.guarded, p.review = s.Site.Agent.Look(), state.Guarded(), state.Directory.Review.Round
+		p.look, p.review = s.Site.Agent.Look(), state.Directory.Review.Round
 		for _, d := range state.Desktops {
 			r := repair{desktop: d, risks: risks{}, without: silentAmong(state, d.Replicas)}
 			left := slices.DeleteFunc(ledger.NodesOf(d.Replicas), func(n cluster.Node) bool { return state.Nodes[n].Health != ledger.Up })
-			if slices.Sort(left); d.Recovering() && len(left) > 0 {
-				p.failovers++
-			}
+			slices.Sort(left)
 			switch stuck := d.Recovering() && s.Site.Agent.Unsettled(d.Name) > stuckAfter; {
 			case d.Recovering() && state.Diskless(d) && p.review != 0:
 				found.add(fmt.Sprintf("these have lost every replica, and wait until this site has heard from %s; then repeat the command", enumerate(state.Directory.Awaited)), d.Name)

@@ -190,8 +190,7 @@ func (s *server) parseRevocation(q *apiv1.RecordRevocationRequest) (revoke ledge
 		}
 		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{User: q.GetUser(), Before: before.AsTime()})
 	}
-	guarded := false
-	if s.Site.Do(func() { guarded = s.Site.Agent.State().Guarded() }); guarded && q.GetSweep() != 0 {
+	if q.GetSweep() != 0 {
 		sweep := ledger.Sweep{ID: q.GetSweep(), User: q.GetUser(), Age: q.GetSweepAge().AsDuration()}
 		revoke.Revocations = append(revoke.Revocations, ledger.Revocation{Sweep: sweep, Before: time.Now()})
 	}

@@ -209,7 +209,7 @@ func sightingsIn(state *ledger.State, nodes []cluster.Node, q *apiv1.ListSightin
 			Erased:  d.Presence == ledger.Deleted, Sole: d.Sighting().Sole, Orphaned: state.Orphaned(d),
 			Owned: d.Presence == ledger.Resident && (d.Attempt == nil || d.Attempt.Inbound() || lost(d.Attempt.To.Site())),
 		}
-		if d.Presence == ledger.Away { // which is all that a site in protocol version 2 told of a deletion
+		if d.Presence == ledger.Away { // which is all that a ledger of version 2 kept of a deletion
 			seen.Desktop.DeletedEpoch = max(seen.GetDesktop().GetDeletedEpoch(), uint64(d.Purged))
 		}
 		if d.Presence == ledger.Away && len(d.Replicas) > 0 {

@@ -184,3 +184,7 @@ func (f *fakeNode) RecoverSite(_ context.Context, r *apiv1.RecoverSiteRequest) (
 	f.keep(r)
 	return &apiv1.RecoverSiteResponse{Consequences: []string{"n3 is left out"}}, nil
 }
+
+func (*fakeNode) GetRevision(context.Context, *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	return new(apiv1.GetRevisionResponse), nil
+}

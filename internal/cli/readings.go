@@ -77,20 +77,9 @@ func (r *readings) put(order string, lines ...string) {
 	}
 }
 
-// A planned answer says what an order does.
+// A planned answer says what an order gives up.
 type planned interface {
 	GetRisks() []string
-	GetConsequences() []string
-}
-
-// byWords begins what is kept of a plan that names no risks, as those of the previous release do not. Its sentences follow.
-const byWords = "in these words"
-
-func gistOf(p planned) []string {
-	if risks := p.GetRisks(); len(risks) > 0 {
-		return risks
-	}
-	return append([]string{byWords}, p.GetConsequences()...)
 }
 
 // heldToPlan makes the call that shows an order's plan, or with yes the one that carries it out within the risks that were last shown.
@@ -100,17 +89,6 @@ func heldToPlan[Answer planned](cmd *cobra.Command, api *client.Client, order st
 	if yes {
 		accepted = r.get(order)
 	}
-	if len(accepted) > 0 && accepted[0] == byWords {
-		now, err := call(false, nil)
-		if err != nil {
-			return now, err
-		}
-		if said := now.GetConsequences(); !slices.Equal(said, accepted[1:]) {
-			r.put(order, gistOf(now)...)
-			return now, exitf(exitRefused, "the plan has changed since you read it, so nothing was done; to accept it as it is now, repeat the command:\n  - %s", strings.Join(said, "\n  - "))
-		}
-		accepted = now.GetRisks()
-	}
 	answer, err := call(yes, accepted)
 	switch shown := client.PlanShown(err); {
 	case len(shown) > 0:
@@ -119,7 +97,7 @@ func heldToPlan[Answer planned](cmd *cobra.Command, api *client.Client, order st
 	case yes:
 		r.put(order)
 	default:
-		r.put(order, gistOf(answer)...)
+		r.put(order, answer.GetRisks()...)
 	}
 	return answer, err
 }

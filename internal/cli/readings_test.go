@@ -20,8 +20,6 @@ type bereavedNode struct {
 	fakeNode
 	lost  []*apiv1.LostDesktop
 	risks []string
-	words []string
-	old   bool // it runs a release that has no revisions
 }
 
 func newBereavedNode(t *testing.T) *bereavedNode {
@@ -50,14 +48,9 @@ func (n *bereavedNode) RecoverDesktop(_ context.Context, q *apiv1.RecoverDesktop
 	return new(apiv1.RecoverDesktopResponse), nil
 }
 
-func (n *bereavedNode) GetRevision(context.Context, *apiv1.GetRevisionRequest) (answer *apiv1.GetRevisionResponse, _ error) {
-	n.set(func() { answer = &apiv1.GetRevisionResponse{Revision: either(n.old, "", "1")} })
-	return answer, nil
-}
-
 func (n *bereavedNode) RecoverSite(_ context.Context, q *apiv1.RecoverSiteRequest) (answer *apiv1.RecoverSiteResponse, _ error) {
 	n.keep(q)
-	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks, Consequences: n.words} })
+	n.set(func() { answer = &apiv1.RecoverSiteResponse{Risks: n.risks} })
 	if accepted := q.GetAcceptedRisks(); len(accepted) > 0 && len(accepted) < len(answer.GetRisks()) {
 		refusal := connect.NewError(connect.CodeFailedPrecondition, errors.New("the plan is worse"))
 		detail, err := connect.NewErrorDetail(&apiv1.Overtaken{Risks: answer.GetRisks()})
@@ -123,31 +116,13 @@ func TestSiteRecoverSendsThePlanThatWasRead(t *testing.T) {
 	n.set(func() { n.risks = []string{"disk n3"} })
 	succeed(t, "site recover harbor")
 
-	n.set(func() { n.old = true })
-	require.Contains(t, invoke(t.Context(), "site recover harbor --yes").stderr, "earlier release")
-
-	n.set(func() { n.risks, n.old = []string{"disk n2", "disk n3"}, false })
+	n.set(func() { n.risks = []string{"disk n2", "disk n3"} })
 	require.Equal(t, exitRefused, invoke(t.Context(), "site recover harbor/n1 --yes").code)
 	require.Equal(t, []string{"disk n3"}, accepted())
 	succeed(t, "site recover harbor --yes")
 	require.Len(t, accepted(), 2, "the refusal has shown them")
 	succeed(t, "site recover harbor --yes")
 	require.Empty(t, accepted(), "a plan that was carried out binds nothing")
-}
-
-func TestAPlanOfThePreviousReleaseBindsByItsWords(t *testing.T) {
-	n := newBereavedNode(t)
-	confirmed := func() bool { return n.request().(*apiv1.RecoverSiteRequest).GetConfirm() }
-	n.set(func() { n.old, n.words = true, []string{"n3 may return later"} })
-	succeed(t, "site recover harbor")
-
-	n.set(func() { n.words = []string{"n2 and n3 are declared lost"} })
-	o := invoke(t.Context(), "site recover harbor --yes")
-	require.Equal(t, exitRefused, o.code)
-	require.Contains(t, o.stderr, "n2 and n3 are declared lost")
-	require.False(t, confirmed())
-	succeed(t, "site recover harbor --yes")
-	require.True(t, confirmed())
 }
 
 func TestAnEmptyListOfLostDesktopsAcceptsNone(t *testing.T) {

@@ -73,9 +73,6 @@ Without --yes, it only says what would happen. With --yes, it gives up no more t
 			if err := client.Bind(cmd.Context(), api, q); err != nil {
 				return nil, err
 			}
-			if confirm && q.GetSeen() == "" && (*notRestored || len(accepted) > 0) { // it would ignore both
-				return nil, exitf(exitRefused, "%s cannot hold --yes to what you asked, as it runs an earlier release or you are no admin: name another node, or read this one's plan first", node)
-			}
 			return api.RecoverSite(cmd.Context(), q)
 		})
 		if err != nil {

@@ -72,7 +72,7 @@ func Subject(order Order) *apiv1.GetRevisionRequest {
 }
 
 // Bind gives an order the present revision of its subject, unless it has one.
-// It leaves the order unbound if the node that would answer runs a release that has no revisions.
+// It leaves the order unbound if its giver may not read that revision.
 func Bind(ctx context.Context, api Finder, order Order) (err error) {
 	var answer interface{ GetRevision() string }
 	switch named, _ := order.(DesktopOrder); {
@@ -80,9 +80,7 @@ func Bind(ctx context.Context, api Finder, order Order) (err error) {
 		return nil
 	case Subject(order) != nil:
 		answer, err = api.GetRevision(ctx, Subject(order))
-		if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodePermissionDenied { // as that tells all but admins
-			return nil
-		} else if code == connect.CodeInvalidArgument && Subject(order).GetRecovery() { // a node in protocol version 2
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			return nil
 		}
 	case named != nil && named.GetName() != "":

@@ -181,3 +181,7 @@ func BenchmarkDisk(b *testing.B) {
 		})
 	}
 }
+
+func (*importer) GetRevision(context.Context, *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	return new(apiv1.GetRevisionResponse), nil
+}

@@ -66,7 +66,7 @@ func (g *Guard) withAges(owed []ledger.Revocation) []ledger.Revocation {
 }
 
 func (g *Guard) isNewSweep(r ledger.Revocation) bool {
-	return r.Sweep.ID != 0 && g.node.State().Guarded() && !g.node.State().HasSwept(r.Sweep)
+	return r.Sweep.ID != 0 && !g.node.State().HasSwept(r.Sweep)
 }
 
 // suspects are the tokens that sweeps may end, by the sweeps' IDs.

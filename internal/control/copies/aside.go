@@ -147,9 +147,13 @@ func (s *asides) work() {
 	if !s.node.Current() {
 		return
 	}
-	if list := s.folders.Aside(); !s.reporting && s.node.State().Version >= ledger.GuardedSince && !slices.Equal(list, s.node.State().Asides[s.node.Self.Node]) {
+	if list := s.folders.Aside(); !s.reporting && !slices.Equal(list, s.node.State().Asides[s.node.Self.Node]) {
 		s.reporting = true
-		s.node.Propose(ledger.SetAside{Copies: list}, func(error) { s.reporting = false; s.alarm.In(0) })
+		s.node.Propose(ledger.SetAside{Copies: list}, func(err error) {
+			if s.reporting = false; err == nil {
+				s.alarm.In(0)
+			}
+		})
 	}
 	for _, c := range s.node.State().Unburied() {
 		port.ProposeOnce(s.node, ledger.EraseAside{Name: c.Name, ID: c.ID}, nil)
@@ -214,7 +218,7 @@ func (s *asides) holds(e ledger.Erasure) bool {
 func (s *asides) holdsUp(e ledger.Erasure) bool {
 	held := s.holds(e)
 	listed := slices.Contains(s.node.State().KeepingAside(e.Name, e.ID), s.node.Self.Node)
-	if held && s.node.State().Ended(e.Name, e.ID) || held != listed && s.node.State().Version >= ledger.GuardedSince {
+	if held && s.node.State().Ended(e.Name, e.ID) || held != listed {
 		s.alarm.In(0)
 		return true
 	}

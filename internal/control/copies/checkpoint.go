@@ -95,9 +95,6 @@ func (f *Folders) Adoption(latest ledger.Sighting) ledger.Adopt {
 
 // SpreadCheckpoint has each node of the standby keep its disk, once that has the checkpoint's root.
 func (h *Holding) SpreadCheckpoint(c ledger.Checkpoint) {
-	if h.node.State().Version < ledger.CheckpointsSince {
-		return
-	}
 	h.checkpoints.want(c)
 	for _, node := range h.record.Copies() {
 		if node != h.node.Self.Node {

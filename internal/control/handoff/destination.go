@@ -119,10 +119,7 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 		}
 		if d.phase == ready {
 			// This holds however long RELEASE took, or its sender stood still.
-			if d.phase, d.frozeAt = asking, d.repeat.first.Add(-msg.Lead); msg.Lead == 0 {
-				// A longer wait than this is no round trip: copies were lost, and Paused counts that time already.
-				d.frozeAt = now.Add(-msg.Paused - min(now.Sub(d.repeat.first), ReadyDeadline)/2)
-			}
+			d.phase, d.frozeAt = asking, d.repeat.first.Add(-msg.Lead)
 			d.repeat.start(now)
 		}
 	case Opened: // M6

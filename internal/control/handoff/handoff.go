@@ -112,7 +112,7 @@ type (
 		ID
 		Paused time.Duration // so far
 
-		// Lead is the most that the desktop had been paused when the first READY left. The last release sends none.
+		// Lead is the most that the desktop had been paused when the first READY left.
 		Lead time.Duration
 	}
 

@@ -156,16 +156,6 @@ func (t *txn) reviewWith(sites []cluster.Site) {
 	}
 }
 
-// InQuestion returns, in order, up to limit of the names after the given one whose desktops a review must hear of.
-func (s *State) InQuestion(after string, limit int) []string {
-	asked := func(d *Desktop) bool { return d.Unproven != 0 || s.Directory.Review.Wary && d.Presence == Resident }
-	names := slices.AppendSeq(s.matching(asked), maps.Keys(s.Directory.Review.Missing))
-	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
-	slices.Sort(names)
-	names = slices.Compact(names)
-	return names[:min(limit, len(names))]
-}
-
 // lift follows the proof that entries were lost, which may have used any of the next epochs.
 func (t *txn) lift() {
 	if t.Directory.Review.Old {

@@ -120,15 +120,6 @@ func TestOnlyAnExitAfterItsOwnArrivalShowsADesktopToBeStale(t *testing.T) {
 	}
 }
 
-// Site d is restored in version 2 after this site's upgrade, and is still in that as this one restarts.
-func TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop(t *testing.T) {
-	f, twin := upgradedBeside(t, Sighting{Site: "a", Epoch: 2})
-	f.coldStart()
-	twin.Site, twin.Epoch = "d", 9
-	f.hear("d", twin)
-	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.Equal(t, Resident, f.Desktop(twin.Name).Presence) })
-}
-
 func TestADesktopThatASiteNewToTheLedgerHasErasedIsSetAside(t *testing.T) {
 	f, name := newReviewFixture(t)
 	for epoch := range cluster.Epoch(4) { // past that of the erasure

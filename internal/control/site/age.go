@@ -19,7 +19,7 @@ func (d *desktop) syncAge() {
 		d.log.Error("the replica is newer than the ledger, which must have gone back", "epoch", term.Epoch)
 		d.ahead = term
 	}
-	if d.aged = true; d.ahead != (store.Term{}) && d.agent.ledger.Guarded() {
+	if d.aged = true; d.ahead != (store.Term{}) {
 		d.proposeThen(ledger.Outdated{Name: d.name, ID: d.held.ID(), Term: d.ahead}, func() { d.ahead = store.Term{} })
 	}
 }

@@ -55,8 +55,6 @@ func (d *desktop) syncBoot() {
 	needsProcess := d.machine == nil && !rec.Stopped && !rec.Crowded
 	mayHaveRun := rec.Started || d.booted == rec.Epoch || rec.Term.Index < d.agent.joined
 	switch {
-	case d.machine != nil && d.machine.PoweredOff() && d.agent.ledger.Version < ledger.PowerOffSince:
-		d.machine.Kill() // and it boots again
 	case d.machine != nil && d.machine.PoweredOff():
 		d.propose(ledger.PowerOff{Name: d.name, Epoch: rec.Epoch})
 	case needsProcess && mayHaveRun && d.agent.cfg.Stragglers > 0: // its process may be one of them

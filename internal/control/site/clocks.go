@@ -48,7 +48,7 @@ func (a *Agent) healthCame(from cluster.Member, msg any) {
 	case health.Pong:
 		c.At = msg.Answered
 	}
-	if a.chimes.outrun(c) && a.chimes[from.Node].At.Sub(c.At) > overtakenBy && a.ledger.Guarded() {
+	if a.chimes.outrun(c) && a.chimes[from.Node].At.Sub(c.At) > overtakenBy {
 		a.Send(from.Node, a.chimes[from.Node])
 	}
 	a.chimes.add(c)

@@ -50,7 +50,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 			a.muster.answered(from.Site(), msg)
 		} else if e := a.tasks[msg.Name]; e != nil && e.twinSearch != 0 && e.twinSearch == msg.Search {
 			e.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit})
-		} else if !a.nameSync.located(from.Site(), msg) && e != nil {
+		} else if e != nil {
 			e.canvassed(from.Site(), msg)
 		}
 	case Prove:

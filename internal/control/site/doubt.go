@@ -3,9 +3,7 @@ package site
 import (
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -18,7 +16,6 @@ type doubt struct {
 	search uint64
 	silent []cluster.Site
 	latest ledger.Sighting
-	synced map[cluster.Site]clock.Time // since when the name sync is known to have heard from each
 }
 
 // canvass asks the sites that have yet to answer, and lets the desktop stay once all have.
@@ -26,12 +23,9 @@ func (e *task) canvass() {
 	q, dir := &e.settlement.doubt, e.agent.ledger.Directory
 	if q.search == 0 || q.view != dir.View {
 		others := slices.DeleteFunc(slices.Clone(dir.Sites), func(site cluster.Site) bool { return site == e.agent.site() })
-		*q = doubt{view: dir.View, search: e.agent.cfg.Rand.Uint64() | 1, silent: others, synced: map[cluster.Site]clock.Time{}}
+		*q = doubt{view: dir.View, search: e.agent.cfg.Rand.Uint64() | 1, silent: others}
 	}
 	for _, site := range q.silent {
-		if q.synced[site] == 0 && !slices.Contains(dir.Awaited, site) {
-			q.synced[site] = e.agent.now()
-		}
 		e.agent.node.SendSite(site, e.turn, Locate{Search: q.search, Seeker: e.agent.cfg.Self.Node, Name: e.name})
 	}
 	if len(q.silent) == 0 {
@@ -47,11 +41,9 @@ func (e *task) canvassed(by cluster.Site, l Located) {
 	if l.Epoch > q.latest.Epoch {
 		q.latest = l.Sighting
 	}
-	// A site in protocol version 2 sends no view. Its part in the name sync says as much, once all its nodes' ledgers are that new.
-	settled := l.View == q.view && !l.Unsettled || l.View == 0 && q.synced[by] != 0 && e.agent.now().Sub(q.synced[by]) > 2*consensus.Lease
 	if e.agent.ledger.MovedOn(e.record, a.To.Site(), l.Sighting) {
 		e.propose(ledger.EndDoubt{Name: e.name, Epoch: a.Epoch, Seen: l.Sighting})
-	} else if settled {
+	} else if l.View == q.view && !l.Unsettled {
 		q.silent = slices.DeleteFunc(q.silent, func(site cluster.Site) bool { return site == by })
 	}
 }

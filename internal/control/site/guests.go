@@ -12,7 +12,7 @@ func (h *Handle) ReportUnable(ctx context.Context, guests map[string]string) err
 	var news bool
 	h.Read(func(state *ledger.State) {
 		anyReason := func(string, string) bool { return true }
-		news = state.Version >= ledger.GuestsSince && !maps.EqualFunc(guests, state.Nodes[h.Agent.cfg.Self.Node].Unable, anyReason)
+		news = !maps.EqualFunc(guests, state.Nodes[h.Agent.cfg.Self.Node].Unable, anyReason)
 	})
 	if !news {
 		return nil

@@ -106,7 +106,7 @@ func (d *desktop) reportHoldup() {
 	} else if d.troubledSince = d.since(d.troubledSince, trouble != ""); d.agent.now().Sub(d.troubledSince) >= heldAfter {
 		news.Guest = trouble
 	}
-	if news != known && d.agent.ledger.Version >= ledger.GuardedSince {
+	if news != known {
 		d.propose(ledger.SetHoldup{Name: d.name, Holdup: news})
 	}
 }

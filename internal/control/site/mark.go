@@ -19,7 +19,7 @@ func (d *desktop) fitToHost() bool {
 		d.propose(ledger.Unlist{Name: d.name})
 		return false
 	}
-	return d.agent.ledger.Version < ledger.GuardedSince || d.held.Replica().Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
+	return d.held.Replica().Vouched(replica.Tenure{Term: d.record.Term, Joined: d.agent.joined}, d.witnesses())
 }
 
 // witnesses returns the peers that a host's new daemon asks where they stand.

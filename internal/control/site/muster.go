@@ -58,8 +58,7 @@ func (m *muster) ask() {
 }
 
 func (m *muster) answered(by cluster.Site, l Located) {
-	// A site in protocol version 2 sends no view, and does not say whether its name sync has ended.
-	if synced := l.Grants && l.View == m.agent.ledger.Directory.View || l.View == 0; !m.pending[l.Name] || by != m.agent.ledger.Registrar(l.Name) || !synced {
+	if synced := l.Grants && l.View == m.agent.ledger.Directory.View; !m.pending[l.Name] || by != m.agent.ledger.Registrar(l.Name) || !synced {
 		return
 	}
 	rec := m.agent.ledger.Desktop(l.Name)

@@ -2,7 +2,6 @@ package site
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ type (
 		After string
 		Lost  []cluster.Site `cbor:",omitempty"`
 
-		// Review, unless it is zero, asks for all names, for that round of a review (N4). A site in protocol version 2 drops it, and sends the usual ones.
+		// Review, unless it is zero, asks for all names, for that round of a review (N4).
 		Review uint64 `cbor:",omitempty"`
 	}
 
@@ -49,11 +48,6 @@ type rollCall struct {
 	after     string // all up to this name is in the ledger
 	proposing bool
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
-
-	// A node of protocol version 2 lists only the names that this site is a registrar of. Its site is then asked about each name in question.
-	partial bool
-	search  uint64 // of those questions; zero until the roll has ended
-	located map[string]ledger.Sighting
 }
 
 // follow starts a name sync that the ledger has begun, and forgets one that it has ended.
@@ -83,43 +77,9 @@ func (m *nameSync) ask(site cluster.Site) {
 	if m.parts[site] == nil {
 		m.parts[site] = &rollCall{}
 	}
-	switch call := m.parts[site]; {
-	case call.proposing:
-	case call.search != 0:
-		m.inquire(site, call)
-	default:
+	if call := m.parts[site]; !call.proposing {
 		m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round})
 	}
-}
-
-// inquire asks a site about the next names in question, and records its answers once it has all.
-func (m *nameSync) inquire(site cluster.Site, call *rollCall) {
-	var roll []ledger.Sighting
-	names := m.agent.ledger.InQuestion(call.after, maxRoll)
-	for _, name := range names {
-		if seen, ok := call.located[name]; ok {
-			roll = append(roll, seen)
-		} else {
-			m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), Locate{Search: call.search, Seeker: m.agent.cfg.Self.Node, Name: name, After: math.MaxUint64})
-		}
-	}
-	if len(roll) == len(names) {
-		clear(call.located)
-		m.enrol(site, call, roll)
-	}
-}
-
-// located reports whether the answer is to one of inquire's questions.
-func (m *nameSync) located(by cluster.Site, l Located) bool {
-	call := m.parts[by]
-	if call == nil || call.search == 0 || call.search != l.Search {
-		return false
-	}
-	if len(call.located) == 0 {
-		m.alarm.In(locateRepeat)
-	}
-	call.located[l.Name] = l.Sighting
-	return true
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
@@ -150,17 +110,16 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 	}
 	site := from.Site()
 	call := m.parts[site]
-	if call == nil || call.proposing || call.search != 0 || msg.View != m.view || msg.Review != m.round && msg.Review != 0 || msg.After != call.after || len(msg.Roll) > maxRoll {
+	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
-	call.partial = call.partial || msg.Review != m.round
 	m.enrol(site, call, msg.Roll)
 }
 
 // enrol records a part of a site's roll, and asks for the next.
 func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting) {
 	last := len(roll) < maxRoll
-	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy && !call.partial, Review: m.round}
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
 	if c.Review != 0 {
 		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.agent.ledger.Concerns(site, seen) })
 	}
@@ -169,9 +128,6 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighti
 		busy := c.Review != 0 && errors.Is(err, ledger.ErrBusy)
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
-		case last && call.partial:
-			*call = rollCall{busy: call.busy || busy, search: m.agent.cfg.Rand.Uint64() | 1, located: map[string]ledger.Sighting{}}
-			m.ask(site)
 		case last:
 			*call = rollCall{}
 		default:

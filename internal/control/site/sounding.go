@@ -45,7 +45,7 @@ func (d *desktop) sound() {
 	w := d.writer()
 	d.inTouchSince = d.since(d.inTouchSince, d.peersInTouch())
 	waits := d.shunnedSince != 0 || w != nil && w.Waiting() >= time.Second && !d.ownDiskFails()
-	if !waits || d.agent.now() < d.soundAt || d.agent.ledger.Version < ledger.GuardedSince {
+	if !waits || d.agent.now() < d.soundAt {
 		return
 	}
 	d.soundAt = d.agent.now().Add(soundEvery)

@@ -30,7 +30,7 @@ func (e *task) settleTwin(c ledger.SettleTwin) {
 // exitFor returns what may show the seeker that its desktop is stale. The ledger records the twin first, so as to overrule it once it has gone.
 func (a *Agent) exitFor(q Locate) ledger.Exit {
 	rec, at := a.ledger.Desktop(q.Name), q.Seeker.Site()
-	if q.Twin == 0 || rec.Presence != ledger.Resident || !a.ledger.Guarded() {
+	if q.Twin == 0 || rec.Presence != ledger.Resident {
 		return ledger.Exit{}
 	}
 	if twin, _ := rec.Twin(at); twin.Epoch < q.Twin {

@@ -60,9 +60,6 @@ func (v *vitals) check() {
 
 // partners returns the next nodes in the site's order that are well.
 func (v *vitals) partners() []cluster.Node {
-	if v.agent.ledger.Version < ledger.AilmentsSince {
-		return nil
-	}
 	nodes := v.agent.cfg.Roster.Nodes(v.agent.site())
 	i := slices.Index(nodes, v.agent.cfg.Self.Node)
 	nodes = slices.DeleteFunc(slices.Concat(nodes[i+1:], nodes[:max(i, 0)]), func(n cluster.Node) bool {
@@ -125,7 +122,7 @@ func (v *vitals) report(ailment ledger.Ailment) {
 	if v.agent.Current() {
 		v.leasedAt.Store(v.agent.cfg.Loop.Wall().UnixNano())
 	}
-	if v.agent.joined == 0 || v.agent.ledger.Version < ledger.AilmentsSince {
+	if v.agent.joined == 0 {
 		return
 	}
 	self := v.agent.cfg.Self.Node

@@ -109,16 +109,17 @@ func eachArchive(t *testing.T, dir string, record, open func(*testing.T, string)
 	}
 }
 
-// unarchive returns a cluster whose nodes are down and have an archive's data folders, and a function for each site that boots it.
-func unarchive(t *testing.T, file string) (w *world, boot map[cluster.Site]func()) {
+// unarchive returns a cluster whose nodes are down and have an archive's data folders, and a function for each site that boots all but the dead.
+func unarchive(t *testing.T, file string, dead ...cluster.Node) (w *world, boot map[cluster.Site]func()) {
 	takeTurn(t)
 	archive, err := zip.OpenReader(file)
 	require.NoError(t, err)
 	defer archive.Close()
 	w, boot = emptyWorld(t), map[cluster.Site]func(){}
 	w.raise(testbed.Options{Sites: threeSites(), Loopback: true})
+	w.hit(w.Kill, dead...)
 	for _, site := range threeSites() {
-		boot[site.Name] = w.hit(w.Kill, w.Nodes(site.Name)...)
+		boot[site.Name] = w.hit(w.Kill, slices.DeleteFunc(w.Nodes(site.Name), func(n cluster.Node) bool { return slices.Contains(dead, n) })...)
 	}
 	for node, settings := range w.nodes {
 		data, err := fs.Sub(archive, string(node))

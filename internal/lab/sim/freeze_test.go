@@ -10,7 +10,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // neverPauses lets time pass, in which no attempt may come as far as a pause.
@@ -21,7 +20,7 @@ func (s stage) neverPauses(length time.Duration) {
 	require.Empty(s, prepared.packets)
 }
 
-func TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
+func TestAMoveFromALedgerThatCannotPairWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
 	play(t, func(s stage) {
 		down := s.node("b/3").crash()
 		s.run(2 * shortFailover)
@@ -36,31 +35,6 @@ func TestAMoveFromTheLastReleaseWaitsForAThirdReplicaAndSaysWhy(t *testing.T) {
 		prepares.stop()
 		s.runsOn("b/1", 2*soon)
 	})
-}
-
-func TestASiteWithADeadNodeTakesMovesFromTheLastRelease(t *testing.T) {
-	arrives := func(sourcePairs bool) (arrived bool) {
-		playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, 1, func(s stage) {
-			s.node("b/3").crash()
-			s.run(2 * shortFailover)
-			stop := s.net.listen(func(p packet) bool { // to every attempt, since a slow sync may end one
-				prepare, ok := p.msg.(handoff.Prepare)
-				if ok {
-					prepare.Pairs = sourcePairs // a host on protocol version 2 never offers to pair
-					s.net.deliver(packet{p.from, p.to, prepare})
-				}
-				return ok
-			})
-			s.d.move("b/1")
-			s.run(2 * soon)
-			arrived = s.record("b/1").Presence == ledger.Resident
-			stop()
-		})
-		return arrived
-	}
-	require.True(t, arrives(true), "from an upgraded host")
-	arrived := arrives(false)
-	openbug.Shows(t, "old-source-waits-for-ever", func(t openbug.T) { require.True(t, arrived) })
 }
 
 func TestAStoppedDesktopMovesOntoTwoReplicas(t *testing.T) {

@@ -227,28 +227,3 @@ func TestADesktopInDoubtResumesOnceTheSilentSiteIsLostToo(t *testing.T) {
 		s.neverRebooted()
 	})
 }
-
-func TestADoubtEndsAlthoughTheThirdSiteSendsNoView(t *testing.T) {
-	play(t, func(s stage) {
-		s.stormy = true
-		s.atStep(handoff.Ready{}, "b")
-		s.writeOff("b/1", "b/2", "b/3")
-		s.faults = nil // the site stays off
-		s.net.listen(func(p packet) bool {
-			l, ok := p.msg.(site.Located)
-			if ok { // as in protocol version 2
-				l.View, l.Grants = 0, false
-				p.msg = l
-				s.after(0, func() { s.net.deliver(p) })
-			}
-			return ok
-		})
-		s.run(soon)
-		lagging := lose[site.NameList](s, to("a"))
-		s.command("a", ledger.LoseSite{Site: "b"})
-		s.staysStopped(4 * soon)
-		lagging.stop()
-		s.runsOn("a/1", 4*soon)
-		s.neverRebooted()
-	})
-}

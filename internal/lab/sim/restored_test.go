@@ -112,24 +112,7 @@ func TestANonVoterWhoseLedgerIsAheadOfARestoredSitesFollowsIt(t *testing.T) {
 	})
 }
 
-// answersAsVersion2 makes the other sites' nodes drop what tells a review from any name sync.
-func (s stage) answersAsVersion2() {
-	s.net.listen(func(p packet) bool {
-		q, ok := p.msg.(site.ListNames)
-		if ok && q.Review != 0 {
-			q.Review = 0
-			s.after(0, func() {
-				if from := s.node(p.from.Node).daemon; from != nil {
-					from.send(p.to.name, q)
-				}
-			})
-			return true
-		}
-		return false
-	})
-}
-
-func TestARestoredSiteAsksSitesOfTheLastReleaseAboutEachDesktop(t *testing.T) {
+func TestARestoredSiteHearsOfADesktopThatItIsNoRegistrarOf(t *testing.T) {
 	playOn(t, config{sites: []int{3, 3, 3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
 		state, name := s.node("a/1").daemon.agent.State(), "d"
 		for slices.Contains(state.Registrars(name), "a") {
@@ -138,7 +121,6 @@ func TestARestoredSiteAsksSitesOfTheLastReleaseAboutEachDesktop(t *testing.T) {
 		s.d.remove()
 		s.d = s.create(name, "a")
 		s.rest()
-		s.answersAsVersion2()
 		s.doubtful = true
 		backups := s.backups()
 		s.tour("b")

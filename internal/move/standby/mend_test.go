@@ -98,7 +98,7 @@ func newLAN(t *testing.T, nodes ...cluster.Node) *lan {
 	l := &lan{t: t, img: testImage(t), state: ledger.NewState("a"), shelves: map[cluster.Node]*Shelf{}}
 	var running sync.WaitGroup
 	for _, node := range nodes {
-		l.state.Nodes[node] = ledger.Node{Health: ledger.Up, Version: ledger.MendsSince}
+		l.state.Nodes[node] = ledger.Node{Health: ledger.Up}
 		s, err := OpenShelf(Config{Self: node, Dir: t.TempDir(), Log: discard, WantLayers: func([]page.Hash) {},
 			Dial: func(_ context.Context, to cluster.Node) (net.Conn, error) {
 				if l.cut.Load() == to {

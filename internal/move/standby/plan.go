@@ -40,8 +40,7 @@ type plan struct {
 }
 
 func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
-	speaks := func(n cluster.Node) bool { return s.Nodes[n].Version >= ledger.MendsSince }
-	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up && speaks(n) }
+	up := func(n cluster.Node) bool { return s.Nodes[n].Health == ledger.Up }
 	slow := func(n cluster.Node) bool { return s.Ailing(n) && s.Nodes[n].Ailment.OfPort() } // the WAN is likely quicker
 	m := d.Pending()
 	p := plan{spec: sized(d.Spec), away: d.Presence == ledger.Away, moving: m != nil || d.Attempt != nil, draining: s.Draining(self), slowPort: s.SlowPort(self)}
@@ -56,11 +55,9 @@ func planOf(s *ledger.State, d *ledger.Desktop, self cluster.Node) plan {
 		if p.away || len(d.Standbys) > 0 {
 			p.others = slices.DeleteFunc(slices.Concat(d.Copies(), d.Former), func(n cluster.Node) bool { return n == self || !up(n) || slow(n) })
 		}
-		if d.Host.Node == self && d.Heir != self && speaks(d.Heir) {
+		if d.Host.Node == self && d.Heir != self && d.Heir != "" {
 			p.heir = daemon{d.Heir, s.Nodes[d.Heir].Joined}
 		}
-	case d.Host.Node != "" && !speaks(d.Host.Node):
-		p.duty = unwanted // that release fetches nothing, and does not mark its own copy as newer
 	case d.Heir == self:
 		p.duty = following
 	default:

@@ -195,7 +195,7 @@ func (s *Shelf) rooms(ctx context.Context, worth float64) map[cluster.Node]room 
 	var nodes []cluster.Node
 	s.cfg.Site.Read(func(state *ledger.State) {
 		for name, n := range state.Nodes {
-			if name != s.cfg.Self && n.Health == ledger.Up && !state.Removing(name) && state.Version >= ledger.MendsSince {
+			if name != s.cfg.Self && n.Health == ledger.Up && !state.Removing(name) {
 				nodes = append(nodes, name)
 			}
 		}

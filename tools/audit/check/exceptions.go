@@ -123,9 +123,9 @@ func (t *trial) inDoubtAt(site string, span history.Span) bool {
 	})
 }
 
-// shownInDoubt reports whether an answer is from such a site, and says so. The last release cannot.
+// shownInDoubt reports whether an answer is from such a site, and says so.
 func (t *trial) shownInDoubt(s history.Sighting) bool {
-	return s.State == history.Held && (s.InDoubt || t.mixed(s.From)) && t.inDoubtAt(s.Site, s.Span)
+	return s.State == history.Held && s.InDoubt && t.inDoubtAt(s.Site, s.Span)
 }
 
 // mayRefuse reports whether a refusal blames the disk of a node that the audit had filled, or a drain that it had caused.
@@ -155,14 +155,4 @@ func (t *trial) blamesASickNode(m history.Move, span history.Span) bool {
 	return m.State == history.Refused && slices.ContainsFunc(t.faultsIn(span), func(f history.Fault) bool {
 		return f.Target == m.ToNode && slices.ContainsFunc(symptoms[f.Kind], func(symptom string) bool { return strings.Contains(m.Reason, f.Target+" "+symptom) })
 	})
-}
-
-// mixed reports whether some node ran the last release at an instant.
-func (t *trial) mixed(at history.Instant) bool {
-	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return f.Kind == history.Upgrade && f.Felt().To > at })
-}
-
-// metOldRelease reports whether a move named a sick node while some node ran the last release, which only gives up in the end.
-func (t *trial) metOldRelease(r *request) bool {
-	return t.mixed(r.span().From) && slices.ContainsFunc(t.faultsIn(r.span()), func(f history.Fault) bool { return f.Kind.Sickens() && f.Target == r.ToNode })
 }

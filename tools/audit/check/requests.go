@@ -200,7 +200,7 @@ func (t *trial) refusal(r *request) {
 		t.violate(history.Outcomes, r.span().From, "it was paused again for a node that was known to be sick: %+v%s", r.Move, t.describe(r.span()))
 	case sick:
 		t.Counts["moves, refused, that named a sick node"]++
-	case r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()) && !t.metOldRelease(r):
+	case r.State != history.Refused || !t.mayRefuse(r.Reason, r.span()):
 		t.violate(history.Outcomes, r.span().From, "a move that is possible did not arrive: %+v%s", r.Move, t.describe(r.span()))
 	}
 }

@@ -50,10 +50,10 @@ func (t *trial) stop(s history.Stop, limit time.Duration) {
 }
 
 // reported reports whether `desktop show` ever listed a stall for a stop, or later stalls had filled its list before the first look.
-// Only in the last release can they push out a reboot.
+// They never push out a reboot.
 func (t *trial) reported(s history.Stop) bool {
 	const listed = 8
-	if i := slices.IndexFunc(t.Commands, func(c history.Command) bool { return c.Shown != nil && c.From > s.To }); i >= 0 && (!s.Rebooted() || t.mixed(s.From)) {
+	if i := slices.IndexFunc(t.Commands, func(c history.Command) bool { return c.Shown != nil && c.From > s.To }); i >= 0 && !s.Rebooted() {
 		if stalls := t.Commands[i].Shown.Stalls; len(stalls) >= listed && !slices.ContainsFunc(stalls, func(stall history.Stall) bool {
 			return !stall.Rebooted && history.At(stall.Ended) <= s.To
 		}) {

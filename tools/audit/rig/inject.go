@@ -118,7 +118,7 @@ func (in *Injector) plan(kind history.Kind, desktop string, second bool) blow {
 	switch {
 	case kind == history.KillDesktops || kind == history.RottenLayer:
 		b.length = 0
-	case kind.Sickens() && in.Draw.IntN(4) == 0 && len(in.OldNodes()) == 0: // the last release does nothing about a sick node
+	case kind.Sickens() && in.Draw.IntN(4) == 0:
 		b.length = longSickness
 	case in.Draw.IntN(8) == 0:
 		b.length = FailoverAfter + 5*time.Second // outlasts the time by which a dead host's desktops must have booted

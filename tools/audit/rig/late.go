@@ -30,7 +30,7 @@ func (c *Cluster) Play(ctx context.Context, draw *rand.Rand, r Race) (overtaken 
 	)
 	o := history.Order{Span: history.Since(history.Now()), Desktop: r.Desktop, Delayed: r.Delayed, Later: r.Later}
 	via := Pick(draw, slices.DeleteFunc(c.Nodes(""), func(node string) bool { return history.Site(node) == r.Site }))
-	// Earlier releases send the order at once, and that is held back only from the start.
+	// An order that is sent at once is held back only from the start.
 	after := Pick(draw, []time.Duration{0, firstCall, firstCall, firstCall})
 	delayed, err := c.Delay(ctx, via, after, strings.Fields(r.Delayed)...)
 	if delayed == nil || err != nil {
@@ -60,17 +60,15 @@ func (c *Cluster) Give(ctx context.Context, orders string) bool {
 }
 
 // upkeep gives an operator's order, which another fault may keep from being answered, and returns what takes it back.
-// Once every node runs the new release, each of the two is also made to overtake a delayed copy of the other.
+// Each of the two is also made to overtake a delayed copy of the other.
 func (c *Cluster) upkeep(ctx context.Context, f history.Fault, give, takeBack string) func() error {
 	draw := rand.New(rand.NewPCG(c.Seed, uint64(f.From)))
 	order := func(now, delayed string) error {
-		if len(c.OldNodes()) == 0 {
-			c.Play(ctx, draw, Race{
-				Site: history.Site(f.Target), Delayed: delayed, Later: now,
-				Overtake: func(ctx context.Context) bool { return c.Give(ctx, now) },
-				Describe: func(ctx context.Context) string { return c.describeUpkeep(ctx, f) },
-			})
-		}
+		c.Play(ctx, draw, Race{
+			Site: history.Site(f.Target), Delayed: delayed, Later: now,
+			Overtake: func(ctx context.Context) bool { return c.Give(ctx, now) },
+			Describe: func(ctx context.Context) string { return c.describeUpkeep(ctx, f) },
+		})
 		return c.Ask(ctx, strings.Fields(now)...).Failure()
 	}
 	_ = order(give, takeBack)
