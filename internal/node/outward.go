@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
@@ -22,8 +23,14 @@ func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
 	var nodes outbound.Nodes
 	var listed time.Time
 	return outbound.Serve(ctx, listener, outbound.Config{
-		Allow: n.cfg.GuestAllow, NameServer: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
+		Allow: n.cfg.GuestAllow, NameServers: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
 		Uplink: n.mail.link.AdmitOutside,
+		Confirm: func(ctx context.Context) bool {
+			confirmed, _ := loop.Await(ctx, n.site.Real, func(done func(bool, error)) { // an error confirms nothing
+				n.site.Agent.Confirm(func(confirmed bool) { done(confirmed, nil) })
+			})
+			return confirmed
+		},
 		Find: func(id string) (outbound.Guest, bool) {
 			m := n.machines.Find(id)
 			return m, m != nil

@@ -32,6 +32,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -117,6 +118,7 @@ type Agent struct {
 	cfg     Config
 	node    *port.Node
 	guard   *access.Guard
+	voucher *vouch.Voucher
 	folders *copies.Folders
 	member  *consensus.Member
 	ledger  *ledger.Ledger
@@ -172,6 +174,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
 	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner = newOrderRunner(a)
+	a.voucher = vouch.New(a.node, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, a.outbox), chimes{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
@@ -341,6 +344,10 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	case health.Ping, health.Pong:
 		if local {
 			a.healthCame(from, msg)
+		}
+	case vouch.Ask, vouch.Answer:
+		if local {
+			a.voucher.Receive(from.Node, msg)
 		}
 	case Chime:
 		if local {

@@ -24,6 +24,9 @@ func (a *Agent) refresh(done func(fresh bool)) {
 	}
 }
 
+// Confirm calls done with true once any desktop that may have a successor by now has lost its lease here, even if this node's clock has stood still.
+func (a *Agent) Confirm(done func(bool)) { a.voucher.Confirm(done) }
+
 // serveReaders answers those that it can. One renewal at a time serves all the others.
 func (a *Agent) serveReaders() {
 	current := a.Current()

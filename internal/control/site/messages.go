@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
@@ -39,6 +40,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	90: copies.Checkpoint{}, 91: AmILost{}, 92: NotLost{},
 
 	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
+
+	215: vouch.Ask{}, 216: vouch.Answer{},
 })
 
 // Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.

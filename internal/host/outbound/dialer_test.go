@@ -18,6 +18,6 @@ func TestAGuestsSocketTakesNoBroadcastAddress(t *testing.T) {
 
 func TestAGuestThatIsAllowedNothingHasNoNameServer(t *testing.T) {
 	s := server{Config: Config{Allow: []config.Target{}}}
-	_, err := s.destination(t.Context(), netip.AddrPortFrom(guestnet.NameServer, 53))
+	_, err := s.destinations(t.Context(), netip.AddrPortFrom(guestnet.NameServer, 53))
 	require.ErrorIs(t, err, errNotListed)
 }

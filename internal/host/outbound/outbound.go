@@ -11,8 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -49,9 +47,9 @@ type Guest interface {
 
 // Config is what a Server needs. Its functions are called from many goroutines.
 type Config struct {
-	Allow      []config.Target   // nil means the public Internet
-	NameServer config.NameServer // zero means the system's
-	Log        *slog.Logger
+	Allow       []config.Target  // nil means the public Internet
+	NameServers []netip.AddrPort // none means the system's
+	Log         *slog.Logger
 
 	// Find returns the guest with an ID, if the node has it.
 	Find func(id string) (Guest, bool)
@@ -62,6 +60,9 @@ type Config struct {
 	// Uplink reports whether so many bytes may now go out for a desktop, or come in.
 	Uplink func(desktop string, inbound bool, size int) bool
 
+	// Confirm, unless it is nil, reports whether another node has shown that guests which still have their lease ran nowhere else when it was called.
+	Confirm func(context.Context) bool
+
 	// Dial opens each socket.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -70,6 +71,7 @@ type server struct {
 	Config
 	complaints *rate.Limiter
 	flows      *tally
+	failed     *sync.Map // when each name server last did
 }
 
 // A tally counts each guest's flows. Its supervisor does too, but is the first to forget one.
@@ -93,12 +95,12 @@ func (t *tally) add(q guestnet.Request, change int) int {
 	return t.counts[p]
 }
 
-// Serve takes supervisors' requests, as package guestnet describes them, until ctx ends. Then it resets every connection.
+// Serve takes supervisors' requests, as package guestnet describes them, at a unix socket until ctx ends. Then it resets every connection.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if cfg.Allow == nil {
 		cfg.Allow = []config.Target{{Public: true}}
 	}
-	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[pool]int{}}}
+	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[pool]int{}}, new(sync.Map)}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -112,11 +114,13 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		if err != nil {
 			return nil // closing the listener is how it is stopped
 		}
-		streams.Go(func() { s.serve(ctx, stream) })
+		streams.Go(func() { s.serve(ctx, stream.(*net.UnixConn)) })
 	}
 }
 
-func (s server) serve(ctx context.Context, stream net.Conn) {
+func (s server) serve(ctx context.Context, stream *net.UnixConn) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	defer stream.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -141,7 +145,8 @@ func (s server) serve(ctx context.Context, stream net.Conn) {
 		// The lease comes last, so that it is as fresh as can be when the bytes are written.
 		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
-	to, err := s.destination(ctx, q.To)
+	confirm := func() error { return await(ctx, func() bool { return s.Confirm == nil || s.Confirm(ctx) }) }
+	to, err := s.destinations(ctx, q.To)
 	defer s.flows.add(q, -1)
 	if s.flows.add(q, 1) > guestnet.MaxFlows {
 		err = fmt.Errorf("it has %d already", guestnet.MaxFlows)
@@ -152,16 +157,23 @@ func (s server) serve(ctx context.Context, stream net.Conn) {
 		}
 		return
 	}
-	if sending(0) != nil {
+	if confirm() != nil || sending(0) != nil {
 		return
 	}
-	socket, abort, err := s.connect(ctx, q.UDP, to)
+	var socket net.Conn
+	if q.To == nameServer {
+		socket, err = s.connectToNames(ctx, q.UDP, to, &workers)
+	} else {
+		socket, err = s.connect(ctx, q.UDP, to[0])
+	}
 	if err != nil {
 		return
 	}
-	defer context.AfterFunc(ctx, abort)()
+	reset := func() { abort(socket) }
+	defer context.AfterFunc(ctx, reset)()
 	_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the relay meets any error
-	guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: abort, Outer: true, Sending: sending, Received: func(size int) error {
+	fresh := &freshStream{UnixConn: stream, confirm: confirm}
+	guestnet.Relay{Request: q, Socket: socket, Stream: fresh, Abort: reset, Outer: true, Sending: sending, Received: func(size int) error {
 		return await(ctx, func() bool { return s.Uplink(desktop, true, size) })
 	}}.Run()
 }
@@ -176,38 +188,21 @@ func await(ctx context.Context, ready func() bool) (err error) {
 	return err
 }
 
-// destination returns where to connect for an address of the guest's, or why it may not.
-func (s server) destination(ctx context.Context, to netip.AddrPort) (netip.AddrPort, error) {
-	const dnsPort = 53
-	switch {
-	case to != netip.AddrPortFrom(guestnet.NameServer, dnsPort):
-	case len(s.Allow) == 0: // or its queries would carry data out
-		return to, errNotListed
-	case s.NameServer.IsValid():
-		return s.NameServer.AddrPort, nil
-	default:
-		settings, _ := os.ReadFile("/etc/resolv.conf") // without it there is no name server
-		return firstNameServer(string(settings))
+var nameServer = netip.AddrPortFrom(guestnet.NameServer, 53)
+
+// destinations returns where to connect for an address of the guest's, or why it may not. Only its name server has several.
+func (s server) destinations(ctx context.Context, to netip.AddrPort) ([]netip.AddrPort, error) {
+	if to == nameServer {
+		return s.nameServers()
 	}
 	nodes, err := s.Nodes(ctx)
 	if err != nil {
-		return to, fmt.Errorf("the cluster's own addresses are not known: %w", err)
+		return nil, fmt.Errorf("the cluster's own addresses are not known: %w", err)
 	}
-	return to, permit(s.Allow, nodes, to)
+	return []netip.AddrPort{to}, permit(s.Allow, nodes, to)
 }
 
-func firstNameServer(resolvConf string) (netip.AddrPort, error) {
-	for line := range strings.Lines(resolvConf) {
-		var server config.NameServer
-		if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" && server.UnmarshalText([]byte(words[1])) == nil {
-			return server.AddrPort, nil
-		}
-	}
-	return netip.AddrPort{}, errors.New("/etc/resolv.conf names no name server: set guest_dns")
-}
-
-// connect returns a socket, and a function that closes it so that its peer sees an error and is sent nothing more.
-func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (_ net.Conn, abort func(), _ error) {
+func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectWithin)
 	defer cancel()
 	network := "tcp"
@@ -215,16 +210,20 @@ func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (_ net
 		network = "udp"
 	}
 	socket, err := s.Dial(ctx, network, to.String())
-	if err != nil {
-		return nil, nil, err
-	}
-	abort = func() { socket.Close() }
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		// These fail only for a socket that is closed.
 		_, _, _ = tcp.SetLinger(0), tcp.SetReadBuffer(socketBuffer), tcp.SetWriteBuffer(socketBuffer)
-		return tcpSocket{&hangup.TCP{TCPConn: tcp}}, abort, nil
+		return tcpSocket{&hangup.TCP{TCPConn: tcp}}, nil
 	}
-	return socket, abort, nil
+	return socket, err
+}
+
+// abort closes a socket so that its peer sees an error and is sent nothing more.
+func abort(socket net.Conn) {
+	if tcp, ok := socket.(tcpSocket); ok {
+		socket = tcp.TCPConn
+	}
+	socket.Close()
 }
 
 // A tcpSocket is reset unless it is closed by this Close, so also when the daemon crashes.

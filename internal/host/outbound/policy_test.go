@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -41,15 +42,18 @@ func TestASettingThatIsUnclearIsRefused(t *testing.T) {
 	for _, setting := range []string{
 		`guest_allow = ["example.org"]`, `guest_allow = ["10.4.0.1/16"]`, `guest_allow = ["10.4.0.1:0"]`, `guest_allow = ["10.4.0.1:65616"]`,
 		`guest_allow = ["::1"]`, `guest_allow = [""]`, `guest_allow = ["public:"]`, `guest_dns = "dns.example"`,
+		`guest_dns = ["10.0.0.1", "dns.example"]`, `guest_dns = 53`, `guest_dns = [53]`,
 	} {
 		require.Error(t, config.Decode([]byte(setting), new(config.Node)), setting)
 	}
 }
 
-func TestTheSystemsNameServerIsItsFirst(t *testing.T) {
-	server, err := firstNameServer("# nameserver 10.0.0.9\nsearch example\nnameserver\t10.0.0.1 # ours\r\nnameserver 10.0.0.2\n")
-	require.NoError(t, err)
-	require.Equal(t, "10.0.0.1:53", server.String())
-	_, err = firstNameServer("")
-	require.ErrorContains(t, err, "guest_dns")
+func TestGuestsHaveOneNameServerOrAList(t *testing.T) {
+	for setting, want := range map[string]string{
+		`"10.0.0.1"`: "[10.0.0.1:53]", "[\r\n  '10.0.0.1:5353', # ours\r\n  \"::1\",\r\n]": "[10.0.0.1:5353 [::1]:53]", `""`: "[]",
+	} {
+		var node config.Node
+		require.NoError(t, config.Decode([]byte("guest_dns = "+setting+" # the site's\nguest_allow = []"), &node))
+		require.Equal(t, want, fmt.Sprint(node.GuestDNS), setting)
+	}
 }

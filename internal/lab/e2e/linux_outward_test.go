@@ -128,7 +128,7 @@ func (w *world) wakesSilent(stale cluster.Node, heal heal) {
 
 // withOutside adds that machine to a cluster, whose guests may reach its open port and its name server.
 func withOutside(options testbed.Options) testbed.Options {
-	options.Roamers, options.GuestDNS.AddrPort = []network.Roamer{outside}, netip.AddrPortFrom(outsideAddress, namePort)
+	options.Roamers, options.GuestDNS = []network.Roamer{outside}, []netip.AddrPort{netip.AddrPortFrom(outsideAddress, namePort)}
 	options.GuestAllow = []config.Target{{Range: netip.PrefixFrom(outsideAddress, 32), Port: openPort}}
 	return options
 }

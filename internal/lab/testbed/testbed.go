@@ -50,10 +50,10 @@ type Options struct {
 	Executable string
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
 	Env           []string
-	FailoverAfter time.Duration     // zero means the nodes' default
-	TimeScale     float64           // likewise
-	GuestAllow    []config.Target   // likewise
-	GuestDNS      config.NameServer // likewise
+	FailoverAfter time.Duration      // zero means the nodes' default
+	TimeScale     float64            // likewise
+	GuestAllow    []config.Target    // likewise
+	GuestDNS      config.NameServers // likewise
 	LogLevel      slog.Level
 	Seed          uint64 // for the links' loss and jitter
 	// OwnDisks gives each node an ext4 on a loop device, which PowerLoss and

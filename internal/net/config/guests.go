@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 const publicTarget = "public"
@@ -48,16 +51,30 @@ func (t Target) MarshalText() ([]byte, error) {
 	return text, nil
 }
 
-// A NameServer is an IP address, with a port unless that is 53.
-type NameServer struct{ netip.AddrPort }
+// NameServers are written as one IP address or a list of them, each with a port unless that is 53.
+type NameServers []netip.AddrPort
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (n *NameServer) UnmarshalText(text []byte) error {
+// UnmarshalTOML implements the decoder's Unmarshaler.
+func (n *NameServers) UnmarshalTOML(raw []byte) error {
 	const usualPort = 53
-	if address, err := netip.ParseAddr(string(text)); err == nil {
-		n.AddrPort = netip.AddrPortFrom(address, usualPort)
-	} else if n.AddrPort.UnmarshalText(text) != nil {
-		return fmt.Errorf("%.60q is not a name server's IP address, with or without a port", text)
+	var setting struct{ Value any }
+	if err := toml.Unmarshal(append([]byte("Value = "), raw...), &setting); err != nil {
+		return err
+	}
+	list, isList := setting.Value.([]any)
+	if !isList && setting.Value != "" {
+		list = []any{setting.Value}
+	}
+	*n = nil
+	for _, entry := range list {
+		text := fmt.Sprint(entry)
+		server, err := netip.ParseAddrPort(text)
+		if address, bare := netip.ParseAddr(text); bare == nil {
+			server = netip.AddrPortFrom(address, usualPort)
+		} else if err != nil {
+			return unstable.NewParserError(raw, "%.60q is not a name server's IP address, with or without a port", text)
+		}
+		*n = append(*n, server)
 	}
 	return nil
 }

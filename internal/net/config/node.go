@@ -58,7 +58,7 @@ type Node struct {
 	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
 	OnTime        Duration     `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
 	GuestAllow    []Target     `toml:"guest_allow,omitempty"`    // what virtual machines may connect to; by default the public Internet
-	GuestDNS      NameServer   `toml:"guest_dns,omitzero"`       // where their questions go; by default the first in /etc/resolv.conf
+	GuestDNS      NameServers  `toml:"guest_dns,omitempty"`      // where their questions go; by default those in /etc/resolv.conf
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
 	LogFormat     string       `toml:"log_format,omitempty"` // "json", or else text
 

@@ -48,8 +48,9 @@ type Config struct {
 	State    *State
 	MAC      net.HardwareAddr // the guest's
 	Hostname string
-	Guest    string // the ID by which its daemon knows it
-	Daemon   string // the socket at which that takes outward connections
+	Search   []string // domains, for short names
+	Guest    string   // the ID by which its daemon knows it
+	Daemon   string   // the socket at which that takes outward connections
 
 	// Wake is called, from any goroutine, when Step has work.
 	Wake func()
@@ -135,7 +136,7 @@ func (l *LAN) switchFrame(frame []byte) {
 
 func (l *LAN) route(ip header.IPv4) {
 	if request, ok := dhcpRequest(ip); ok {
-		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname))
+		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname, l.cfg.Search))
 	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest && !l.enqueue(ip) {
 		l.track(ip)
 		l.router.put(ip)

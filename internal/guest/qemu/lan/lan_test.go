@@ -21,7 +21,7 @@ var guestMAC = net.HardwareAddr{2, 0, 0, 0, 0, 1}
 
 // newLAN has no daemon, so nothing that it is given can leave it.
 func newLAN(t testing.TB) *LAN {
-	l, err := New(Config{State: new(State), MAC: guestMAC, Hostname: "anns", Daemon: filepath.Join(t.TempDir(), "none"), Wake: func() {}})
+	l, err := New(Config{State: new(State), MAC: guestMAC, Hostname: "anns", Search: []string{"corp.test", "test"}, Daemon: filepath.Join(t.TempDir(), "none"), Wake: func() {}})
 	require.NoError(t, err)
 	return l
 }
@@ -128,6 +128,10 @@ func TestALeaseThatCameWithTheImageIsRefused(t *testing.T) {
 		reply, err := dhcpv4.FromBytes(header.UDP(header.IPv4(l.heard()).Payload()).Payload())
 		require.NoError(t, err)
 		require.Equal(t, answer, reply.MessageType())
+		if answer == dhcpv4.MessageTypeAck {
+			require.Equal(t, "corp.test", reply.DomainName())
+			require.Equal(t, []string{"corp.test", "test"}, reply.DomainSearch().Labels)
+		}
 	}
 }
 

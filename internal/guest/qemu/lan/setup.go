@@ -42,7 +42,7 @@ func dhcpRequest(ip header.IPv4) (_ []byte, ok bool) {
 }
 
 // answerDHCP gives the guest its one address, for ever. It returns an IP packet, or nil if there is no answer.
-func answerDHCP(payload []byte, hostname string) []byte {
+func answerDHCP(payload []byte, hostname string, search []string) []byte {
 	request, err := dhcpv4.FromBytes(payload)
 	if err != nil || request.OpCode != dhcpv4.OpcodeBootRequest {
 		return nil
@@ -63,6 +63,9 @@ func answerDHCP(payload []byte, hostname string) []byte {
 			dhcpv4.WithYourIP(guest), dhcpv4.WithNetmask(net.CIDRMask(guestnet.Subnet.Bits(), 32)), dhcpv4.WithRouter(router),
 			dhcpv4.WithDNS(guestnet.NameServer.AsSlice()), dhcpv4.WithOption(dhcpv4.OptHostName(hostname)),
 			dhcpv4.WithOption(dhcpv4.OptIPAddressLeaseTime(math.MaxUint32*time.Second)))
+		if len(search) > 0 { // Windows reads only the first option
+			options = append(options, dhcpv4.WithOption(dhcpv4.OptDomainName(search[0])), dhcpv4.WithDomainSearchList(search...))
+		}
 	}
 	reply, err := dhcpv4.NewReplyFromRequest(request, options...)
 	if err != nil {
