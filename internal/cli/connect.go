@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	services = "web or kv for a stand-in, and console or vnc for a qemu guest"
+	services = "web or kv for a stand-in, and console or vnc for a qemu guest (or vnc-LAYOUT, as in vnc-de, for a viewer that types the wrong keys)"
 
 	noCard = "--port is for a qemu guest with a network card; one that booted before the whole cluster was upgraded gets that when it is stopped and started"
 

@@ -10,6 +10,8 @@
 
 **Cost.** A connection that always has input waiting holds up the others' input. Each connection uses eight more bytes of its state.
 
-**What is left.** A paste that is larger than its connection's buffer of 20 KiB waits partly in `connect`. If the buffer runs dry in an outage, as when the host's daemon restarts, another connection's input can come between. Each connection's own bytes stay in order.
+**The second fix.** A paste that is larger than its connection's buffer of 20 KiB waits partly in `connect`. If the buffer ran dry in an outage, the ticket was dropped and another connection's input came between. The client now marks each data frame behind which more waits, and the ticket is kept while the last frame had that mark. If the credit ran out just as one write ended, an empty frame carries the mark for the next. The mark uses the frame's unused number and the last spare byte of a connection's state, so either end may be of the release before, with the old result.
 
-**Test.** `TestPastesReachTheConsoleWholeAndInTurn`. `TestALongPasteStaysWholeThroughAnOutage` shows what is left, as an expected failure.
+A client that dies in the middle of a paste holds the console's input until its session ends, after five minutes at most. Giving up sooner would splice the paste of one that was only away. Bytes that a program has yet to write to `connect` are no part of a paste.
+
+**Test.** `TestPastesReachTheConsoleWholeAndInTurn`, `TestALongPasteStaysWholeThroughAnOutage` and `TestAPasteWhoseClientHasGoneHoldsUpNoOther`.

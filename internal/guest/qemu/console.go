@@ -89,7 +89,7 @@ func (c *console) takeInput(conn *session.Conn) {
 		room := max(maxTyped-moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)), 0)
 		conn.Consume(moved(unix.Write(c.typed, input[:min(len(input), room)])))
 	}
-	if len(conn.Input()) > 0 {
+	if len(conn.Input()) > 0 || conn.Unfinished() {
 		c.line.Hold(ticket)
 	} else {
 		ticket = 0

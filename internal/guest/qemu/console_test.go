@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -136,26 +135,40 @@ func TestPastesReachTheConsoleWholeAndInTurn(t *testing.T) {
 }
 
 func TestALongPasteStaysWholeThroughAnOutage(t *testing.T) {
-	long, next := strings.Repeat("a", 30<<10), "bbbb"
-	// whereNextBegins sends both, and loses every packet, as while the host's daemon restarts, until the guest has read so much.
-	whereNextBegins := func(readInOutage int) int {
-		r := newConsoleRig(t)
-		first := r.dial()
-		r.paste(first, long)
-		first.Close()
-		r.paste(r.dial(), next)
-		var got string
-		for range 200 {
-			r.outage = len(got) < readInOutage
-			got += r.guestReads()
-		}
-		require.Len(t, got, len(long+next))
-		require.Equal(t, long, strings.Replace(got, next, "", 1))
-		return strings.Index(got, next)
+	const buffer = session.MinBuffer / 4 * 5 // a connection's
+	for name, writes := range map[string][]int{"in one write": {30 << 10}, "whose first write just fills the buffer": {buffer, 10 << 10}} {
+		t.Run(name, func(t *testing.T) {
+			r := newConsoleRig(t)
+			first, want := r.dial(), ""
+			for _, size := range writes {
+				r.paste(first, strings.Repeat("a", size))
+				want += strings.Repeat("a", size)
+			}
+			r.paste(r.dial(), "bbbb")
+			var got string
+			for i := range 200 {
+				if r.outage = i < 100; i == 70 { // as while the host's daemon restarts
+					require.Len(t, got, buffer)
+					r.line = session.Line{} // as after a move
+				}
+				got += r.guestReads()
+			}
+			require.True(t, want+"bbbb" == got, "the second begins at %d of %d", strings.Index(got, "b"), len(got))
+		})
 	}
-	require.Equal(t, len(long), whereNextBegins(0), "with no outage")
-	at := whereNextBegins(20 << 10) // all that the connection's buffer holds
-	openbug.Shows(t, "console-pastes-interleave", func(t openbug.T) { require.Equal(t, len(long), at) })
+}
+
+func TestAPasteWhoseClientHasGoneHoldsUpNoOther(t *testing.T) {
+	r := newConsoleRig(t)
+	r.paste(r.dial(), strings.Repeat("a", 30<<10))
+	r.server.Receive(r.now, nil, r.client.Farewell())
+	r.client = session.NewClient(r.now, 100)
+	r.paste(r.dial(), "b")
+	var got string
+	for range 100 {
+		got += r.guestReads()
+	}
+	require.Equal(t, "b", strings.TrimLeft(got, "a"))
 }
 
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {
@@ -172,6 +185,5 @@ func TestAConsolesReaderThatFallsBehind(t *testing.T) {
 	c.said += uint64(len(c.output)) + 1 // before any of it can be sent
 	run()
 	_, err = pipe.Read(make([]byte, 1))
-	require.NotErrorIs(t, err, io.EOF, "what it has read must not pass for the whole")
-	openbug.Shows(t, "console-drops-slow-reader", func(t openbug.T) { require.NoError(t, err) })
+	require.ErrorIs(t, err, session.ErrBehind, "what it has read must not pass for the whole")
 }

@@ -3,6 +3,7 @@ package qemu
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 
@@ -30,18 +31,22 @@ type model uint64
 const (
 	firstModel     model = iota // of guests that booted under 5ede9da, or during the upgrade from it
 	networkedModel              // adds a network card and a cloud-init seed
+	tabletModel                 // adds a pointer that reports positions, as viewers send them
+
+	latestModel = tabletModel
 )
 
 // extras returns the devices that a model has beyond the first's. Each has a fixed slot, since an arriving
 // machine gets them only once its memory has told its model.
 func (s spec) extras(m model) []qmp.Args {
-	if m == firstModel {
-		return nil
+	added := [][]qmp.Args{
+		networkedModel: {
+			{"driver": "virtio-net-pci", "addr": "8", "netdev": "lan", "mac": identityOf(s.Config).mac().String(), "romfile": ""},
+			{"driver": "virtio-blk-pci", "addr": "9", "drive": "seed", "num-queues": 1},
+		},
+		tabletModel: {{"driver": "virtio-tablet-pci", "addr": "a"}},
 	}
-	return []qmp.Args{
-		{"driver": "virtio-net-pci", "addr": "8", "netdev": "lan", "mac": identityOf(s.Config).mac().String(), "romfile": ""},
-		{"driver": "virtio-blk-pci", "addr": "9", "drive": "seed", "num-queues": 1},
-	}
+	return slices.Concat(added[:m+1]...)
 }
 
 // arguments describes the virtual machine. A running guest moves only between nodes that describe it alike,
@@ -68,16 +73,16 @@ func (s spec) arguments(cpus int) []string {
 		"-blockdev", "driver=file,node-name=seed,read-only=on,filename=" + seedFile,
 		"-netdev", fmt.Sprintf("socket,id=lan,fd=%d", cardFD),
 		"-uuid", identityOf(s.Config).uuid(),
-		"-device", fmt.Sprintf("VGA,vgamem_mb=%d", videoMemory/mib),
-		// QEMU would not migrate keys that it has queued, nor what it believes of Caps Lock.
-		"-vnc", "unix:" + screenSocket + ",share=ignore,key-delay-ms=0,lock-key-sync=off",
+		"-device", fmt.Sprintf("VGA,id=screen,vgamem_mb=%d", videoMemory/mib),
+		// QEMU would not migrate keys that it has queued, and reports the lights only with lock-key-sync. With no display named, it keeps Ctrl+Alt+digit for itself.
+		"-vnc", "unix:" + screenSocket + ",share=ignore,key-delay-ms=0,lock-key-sync=on,display=screen",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorFD), "-mon", "chardev=monitor,mode=control",
 	}
 	if s.Config.Arriving {
 		return append(arguments, "-incoming", "defer")
 	}
-	for _, device := range s.extras(networkedModel) {
+	for _, device := range s.extras(latestModel) {
 		text, _ := json.Marshal(device) // of strings and numbers
 		arguments = append(arguments, "-device", string(text))
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -20,7 +21,8 @@ type reserve struct {
 	booted cluster.Epoch
 	model  model
 	clock  reading
-	_      [page.Size - 32]byte
+	locks  vnc.Locks
+	_      [page.Size - 34]byte
 
 	devices  devices
 	console  transcript

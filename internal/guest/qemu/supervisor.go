@@ -187,7 +187,7 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, networkedModel
+		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
 	}
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
@@ -237,7 +237,7 @@ func (v *supervisor) restore(ctx context.Context) error {
 	}
 	v.awaited, v.said = false, v.reserve.console.said
 	v.warmed = pace.Favour()
-	if v.reserve.model > networkedModel {
+	if v.reserve.model > latestModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
 	}
 	before := threadsOf(v.qemu.cmd.Process.Pid)

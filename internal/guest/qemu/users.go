@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -14,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+	"github.com/driftdesk/driftdesk/internal/net/resolve"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -22,9 +22,17 @@ const (
 	consoleService = iota
 	screenService
 	packetService
+
+	firstLayoutService = 32 // "vnc-us", and after it the screen with each other vnc.Layout
 )
 
-var services = []string{consoleService: session.Console, screenService: "vnc", packetService: guestnet.Service}
+var services = func() map[string]uint8 {
+	all := map[string]uint8{session.Console: consoleService, "vnc": screenService, guestnet.Service: packetService}
+	for i, layout := range vnc.Layouts() {
+		all["vnc-"+layout] = firstLayoutService + uint8(i)
+	}
+	return all
+}()
 
 // QEMU is polled, because it writes its console a byte at a time, and each would otherwise leave in a packet of its own.
 const (
@@ -49,14 +57,15 @@ type users struct {
 // newUsers calls wake, from any goroutine, when serve has work that cannot wait.
 func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, err error) {
 	const _ = uint(session.MinBuffer - vnc.MinRoom)
-	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(func() (*net.UnixConn, error) {
+	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(&r.locks, func() (*net.UnixConn, error) {
 		return socket.Dial(context.Background(), filepath.Join(s.Dir, screenSocket))
 	})}
 	if u.console, err = newConsole(&r.console); err != nil {
 		return nil, err
 	}
 	u.lan, err = lan.New(lan.Config{
-		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Guest: s.Config.ID, Daemon: s.OutwardSocket, Wake: wake,
+		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Search: resolve.SystemSettings().Search,
+		Guest: s.Config.ID, Daemon: s.OutwardSocket, Wake: wake,
 	})
 	return u, err
 }
@@ -90,8 +99,8 @@ func (u *users) serve(now clock.Time) time.Duration {
 	if u.lan.Step() {
 		wait = pollWatched
 	}
-	for service := range services {
-		for c := range u.server.Conns(uint8(service)) {
+	for _, service := range services {
+		for c := range u.server.Conns(service) {
 			u.Serve(c)
 			wait = pollWatched
 		}
@@ -103,11 +112,11 @@ func (u *users) serve(now clock.Time) time.Duration {
 }
 
 func (u *users) Accept(name string) (uint8, error) {
-	i := slices.Index(services, name)
-	if i < 0 || i == packetService && u.reserve.model == firstModel {
+	service, ok := services[name]
+	if !ok || service == packetService && u.reserve.model == firstModel {
 		return 0, session.ErrNoService
 	}
-	return uint8(i), nil
+	return service, nil
 }
 
 func (u *users) Serve(c *session.Conn) {
@@ -115,10 +124,10 @@ func (u *users) Serve(c *session.Conn) {
 	case consoleService:
 		c.TakeSlowly()
 		u.console.serve(c)
-	case screenService:
-		c.TakeSlowly()
-		u.screen.Serve(c)
 	case packetService:
 		u.lan.Serve(c)
+	default:
+		c.TakeSlowly()
+		u.screen.Serve(c, vnc.Layout(max(c.Service(), firstLayoutService)-firstLayoutService))
 	}
 }

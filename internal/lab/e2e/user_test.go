@@ -47,6 +47,7 @@ type connector struct {
 	shell
 	address string
 	stderr  string // a file's path
+	process *os.Process
 	exited  chan struct{}
 	code    int
 }
@@ -71,6 +72,7 @@ func (s shell) connect(name string, flags ...string) *connector {
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGINT) }
 	s.t.Cleanup(interrupt)
 	require.NoError(s.t, s.start(cmd))
+	c.process = cmd.Process
 	go func() {
 		defer close(c.exited)
 		_ = cmd.Wait() // the exit code tells

@@ -33,7 +33,7 @@ done
 (
   cd "$kernel/lib/modules/$version"
   mkdir -p "$root/lib/modules/$version"
-  grep -E '/(virtio_pci|virtio_blk|virtio_net|button|evdev|isofs|bridge|veth|tun|sch_netem|sch_tbf|tcp_bbr)\.ko:' modules.dep | tr -d : |
+  grep -E '/(virtio_pci|virtio_blk|virtio_net|virtio_input|button|evdev|isofs|bridge|veth|tun|sch_netem|sch_tbf|tcp_bbr)\.ko:' modules.dep | tr -d : |
     xargs -n1 | sort -u | xargs cp --parents -t "$root/lib/modules/$version"
 )
 busybox depmod -b "$root" "$version"

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,35 +30,50 @@ type feed struct {
 	conn   *net.UnixConn
 	events chan event // closed when the connection ends
 	close  context.CancelFunc
+	format pixelFormat
+	zrle   bool
+	lights atomic.Uint32 // the server's latest report with known, until it is taken
 
-	next    *event    // has been taken from events, and not yet passed on
-	tiles   []tile    // what is left of the update that the viewer is being sent
-	asked   bool      // for the whole screen
-	held    []uint32  // keys other than modifiers
-	nextKey time.Time // not before
-	served  bool      // since the last sweep
+	next    *event // has been taken from events, and not yet passed on
+	tiles   []tile // what is left of the update that the viewer is being sent
+	asked   bool   // for the whole screen
+	painted bool   // the viewer has been sent that
+	lit     bool   // a report of the lights has been taken
+	served  bool   // since the last sweep
 
-	pressedAt int // Relay.left when its modifiers were last pressed
+	held      []keyID // other than modifiers
+	pressedAt int     // Relay.left when its modifiers were last pressed
 
-	opened, nextPointer time.Time
+	opened, heard        time.Time // when the viewer last sent a message
+	nextKey, nextPointer time.Time // not before
 }
 
 // newFeed opens a session without waiting for the server's answers, which are always the same.
+// QEMU takes keys' positions without being asked, and leaves the lock keys alone for a client that takes the lights.
 func newFeed(conn *net.UnixConn, format pixelFormat, zrle bool) *feed {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &feed{conn: conn, opened: time.Now(), events: make(chan event, 1), close: func() { cancel(); conn.Close() }}
+	f := &feed{
+		conn: conn, format: format, zrle: zrle, opened: time.Now(), heard: time.Now(), pressedAt: -1,
+		events: make(chan event, 1), close: func() { cancel(); conn.Close() },
+	}
+	if format.TrueColour == 0 {
+		f.next, format = &event{message: colourMap()}, format.colourCube()
+	}
 	const shared = true
 	f.send(encode([]byte(version), uint8(noSecurity), shared,
-		[4]byte{setPixelFormat}, format, [2]byte{setEncodings}, uint16(2), rawEncoding, desktopSize))
+		[4]byte{setPixelFormat}, format, [2]byte{setEncodings}, uint16(3), rawEncoding, desktopSize, ledState))
 	go func() {
 		defer close(f.events)
-		r := reader{ctx, bufio.NewReader(conn), newTiler(format, zrle), f.events}
+		r := reader{ctx, bufio.NewReader(conn), newTiler(f.format, zrle), f.events, &f.lights}
 		for err := r.greeting(); err == nil; { // whatever the error, the viewer is hung up on
 			err = r.message()
 		}
 	}()
 	return f
 }
+
+// suits reports whether its tiles are still what the viewer wants.
+func (f *feed) suits(s *state) bool { return f.format == s.Format && f.zrle == s.ZRLE }
 
 // send leaves it to the reader to notice that the connection has ended.
 func (f *feed) send(message []byte) { _, _ = f.conn.Write(message) }
@@ -108,6 +124,7 @@ type reader struct {
 	in     *bufio.Reader
 	tiler  *tiler
 	events chan<- event
+	lights *atomic.Uint32
 }
 
 func (r reader) read(v any) error { return binary.Read(r.in, be, v) }
@@ -142,24 +159,16 @@ func (r reader) message() error {
 	if err := r.read(&head); err != nil {
 		return err
 	}
-	switch head[0] {
-	case framebufferUpdate:
-		return r.update(int(be.Uint16(head[2:])))
-	case colourMapEntries:
-		var count uint16
-		if err := r.read(&count); err != nil {
-			return err
-		}
-		colours := make([]byte, 6*int(count))
-		if err := r.read(colours); err != nil {
-			return err
-		}
-		return r.tell(event{message: encode(head, count, colours)})
+	if head[0] != framebufferUpdate {
+		return fmt.Errorf("the server sent a message of type %d", head[0])
 	}
-	return fmt.Errorf("the server sent a message of type %d", head[0])
+	return r.update(int(be.Uint16(head[2:])))
 }
 
 func (r reader) update(rectangles int) (err error) {
+	if rectangles == 0 { // which answers a request all the same
+		return r.tell(event{tiles: []tile{}})
+	}
 	var tiles []tile
 	for ; rectangles > 0 && err == nil; rectangles-- {
 		var whole rectangle
@@ -167,13 +176,18 @@ func (r reader) update(rectangles int) (err error) {
 		case err != nil:
 		case whole.Encoding == desktopSize: // QEMU sends it in an update of its own
 			err = r.tell(event{size: &whole.Size})
+		case whole.Encoding == ledState:
+			var on lights
+			if err = r.read(&on); err == nil {
+				r.lights.Store(uint32(on&allLights | known))
+			}
 		case whole.Encoding == rawEncoding && int(whole.Size.Width)*int(whole.Size.Height) <= maxPixels:
 			tiles, err = r.pixels(tiles, whole)
 		default:
 			err = fmt.Errorf("the server sent the rectangle %v", whole)
 		}
 	}
-	for part := range slices.Chunk(tiles, math.MaxUint16) {
+	for part := range slices.Chunk(tiles, math.MaxUint16-mostNews) {
 		if err == nil {
 			err = r.tell(event{tiles: part})
 		}

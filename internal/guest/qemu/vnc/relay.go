@@ -30,12 +30,14 @@ type Conn interface {
 	Write(p []byte)
 	Close()
 	State() []byte
+	Silence() time.Duration
 }
 
 // A Relay joins viewers to one server, which asks for no password. It is for one goroutine at a time.
 type Relay struct {
 	dial  func() (*net.UnixConn, error)
 	feeds map[uint64]*feed
+	locks lockKeeper
 
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
 	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
@@ -46,17 +48,18 @@ type Relay struct {
 }
 
 // NewRelay returns a relay that has no viewers.
-func NewRelay(dial func() (*net.UnixConn, error)) *Relay {
-	return &Relay{dial: dial, feeds: map[uint64]*feed{}}
+func NewRelay(locks *Locks, dial func() (*net.UnixConn, error)) *Relay {
+	return &Relay{dial: dial, feeds: map[uint64]*feed{}, locks: lockKeeper{Locks: locks}}
 }
 
 // Serve does what can be done for a viewer without waiting.
-func (r *Relay) Serve(c Conn) {
-	v := viewer{conn: c, relay: r}
+func (r *Relay) Serve(c Conn, l Layout) {
+	v := viewer{conn: c, relay: r, layout: l}
 	_, _ = binary.Decode(c.State(), be, &v.state) // it fits
 	before := v.state
 	if err := v.serve(); err != nil && !errors.Is(err, syscall.EAGAIN) { // which is the server's backlog
 		c.Close()
+		v.depart()
 		r.drop(v.Feed)
 	}
 	if v.state != before {
@@ -90,17 +93,17 @@ func (r *Relay) drop(id uint64) {
 func (r *Relay) Settle() {
 	deadline := time.Now().Add(settleWithin)
 	for _, f := range slices.AppendSeq(slices.Clone(r.leaving), maps.Values(r.feeds)) {
-		for _, sym := range f.held {
-			f.send(key(sym, false))
-		}
-		for f.held = nil; f.unread() > 0 && time.Now().Before(deadline); {
+		for f.releaseKeys(); f.unread() > 0 && time.Now().Before(deadline); {
 			time.Sleep(settleWithin / 100)
 		}
 	}
 }
 
-// connect returns the viewer's feed. The server is told which modifiers and buttons are down if it is new, or has lifted them.
+// connect returns the viewer's feed. One that no longer suits it is replaced once its update has ended.
 func (r *Relay) connect(s *state) (*feed, error) {
+	if f := r.feeds[s.Feed]; f != nil && s.Owed == 0 && !f.suits(s) {
+		r.drop(s.Feed)
+	}
 	f := r.feeds[s.Feed]
 	if f == nil {
 		conn, err := r.dial()
@@ -108,19 +111,13 @@ func (r *Relay) connect(s *state) (*feed, error) {
 			return nil, err
 		}
 		f, s.Feed = newFeed(conn, s.Format, s.ZRLE), rand.Uint64()|1
-		r.feeds[s.Feed], f.pressedAt = f, -1
+		r.feeds[s.Feed] = f
 	}
-	if f.pressedAt != r.left && len(r.leaving) == 0 {
+	if f.pressedAt != r.left && len(r.leaving) == 0 { // the server is new, or has lifted the keys
 		f.pressedAt = r.left
-		for sym := uint32(firstModifier); sym < firstModifier+16; sym++ {
-			if s.Modifiers&modifier(sym) != 0 {
-				f.send(key(sym, true))
-			}
-		}
-		if buttons := s.Pointer[1]; buttons != 0 {
-			f.send(s.Pointer[:])
-		}
+		f.pressAgain(s)
 	}
+	r.locks.follow(f)
 	f.served = true
 	return f, nil
 }

@@ -2,10 +2,11 @@ package vnc
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
-// The parts of RFC 6143 that are used. Messages are laid out as their structures are, in big-endian order.
+// The parts of RFC 6143 and of QEMU's extensions that are used. Messages are laid out as their structures are, in big-endian order.
 const (
 	version    = "RFB 003.008\n"
 	noSecurity = 1
@@ -17,6 +18,7 @@ const (
 	keyEvent       = 4
 	pointerEvent   = 5
 	cutText        = 6
+	qemuMessage    = 255 // whose one kind that is offered, zero, is a key event with a position
 
 	// From a server.
 	framebufferUpdate = 0
@@ -25,10 +27,8 @@ const (
 	rawEncoding  int32 = 0
 	zrleEncoding int32 = 16
 	desktopSize  int32 = -223
-
-	// The keysyms from Shift_L to Hyper_R are modifiers, but for the two locks.
-	firstModifier = 0xffe1
-	modifierBits  = 0b11_1111_1100_1111
+	keyPositions int32 = -258
+	ledState     int32 = -261 // followed by a byte of lights
 )
 
 var be = binary.BigEndian
@@ -76,7 +76,26 @@ func (f pixelFormat) compact() (from, to int) {
 	return 1, 4
 }
 
+// colourCube is how the server is asked for a viewer that wants a colour map, since QEMU would give that only eight bits.
+func (f pixelFormat) colourCube() pixelFormat {
+	f.TrueColour, f.Max, f.Shift = 1, [3]uint16{7, 7, 3}, [3]uint8{0, 3, 6}
+	return f
+}
+
+// colourMap returns the message that gives each pixel of that cube its colour.
+func colourMap() []byte {
+	cube := pixelFormat{}.colourCube()
+	var colours [256][3]uint16
+	for pixel := range colours {
+		for i, most := range cube.Max {
+			colours[pixel][i] = uint16(pixel) >> cube.Shift[i] & most * (math.MaxUint16 / most)
+		}
+	}
+	return encode([4]byte{colourMapEntries}, uint16(len(colours)), colours)
+}
+
 func key(sym uint32, down bool) []byte { return encode(uint8(keyEvent), down, [2]byte{}, sym) }
 
-// modifier returns a key's bit among the modifiers, or zero.
-func modifier(sym uint32) uint16 { return 1 << (sym - firstModifier) & modifierBits }
+func keyAt(position uint8, down bool) []byte {
+	return encode([3]byte{qemuMessage}, down, uint32(0), uint32(position))
+}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,10 +27,13 @@ const patience = 30 * time.Second
 
 // A server stands for QEMU. Its picture is a function of the place and the pixel format.
 type server struct {
-	size size
+	size  size
+	still atomic.Bool // so incremental requests wait
 
 	mu    sync.Mutex
 	input [][]byte // keys and pointer events
+	lit   lights
+	feeds []*os.File
 }
 
 // pixel is noise on the left and plain on the right. It leaves zeros in the byte that ZRLE does not send.
@@ -52,21 +56,46 @@ func (s *server) serve(conn *os.File) {
 	var hello struct {
 		_      [len(version) + 2 + 4]byte
 		Format pixelFormat
-		_      [12]byte
+		_      [16]byte
 	}
 	_, _ = conn.Write(encode([]byte(version), [6]byte{1, noSecurity}, s.size, defaultFormat, uint32(4), []byte("QEMU")))
 	err := binary.Read(conn, be, &hello)
+	s.mu.Lock()
+	s.feeds = append(s.feeds, conn)
+	_, _ = conn.Write(report(s.lit))
+	s.mu.Unlock()
 	for kind := make([]byte, 1); err == nil; {
 		if _, err = conn.Read(kind); err != nil {
 			s.hear(hungUp)
 			return
 		}
 		rest := make([]byte, lengths[kind[0]]-1)
-		if _, err = io.ReadFull(conn, rest); kind[0] == updateRequest {
+		if _, err = io.ReadFull(conn, rest); kind[0] != updateRequest {
+			s.hear(encode(kind, rest))
+		} else if rest[0] == 0 || !s.still.Load() {
 			_, err = conn.Write(encode([2]byte{framebufferUpdate}, uint16(1), rectangle{Size: s.size}, s.picture(hello.Format)))
-			continue
 		}
-		s.hear(encode(kind, rest))
+	}
+}
+
+func report(on lights) []byte {
+	return encode([2]byte{framebufferUpdate}, uint16(1), rectangle{Encoding: ledState}, on)
+}
+
+// light is the guest setting its keyboard's lights.
+func (s *server) light(on lights) {
+	s.mu.Lock()
+	s.lit = on
+	s.mu.Unlock()
+	s.tell(report(on))
+}
+
+// tell is for when no update is under way.
+func (s *server) tell(message []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conn := range s.feeds {
+		_, _ = conn.Write(message) // some have been hung up on
 	}
 }
 
@@ -98,7 +127,11 @@ type rig struct {
 	state  [session.StateSize]byte
 	ended  bool
 	closed bool
+	silent time.Duration
+	layout Layout
+	locks  Locks
 
+	news     []any // the pseudo-encodings that it has been sent, and each state of the lights
 	format   pixelFormat
 	size     size
 	deflated bytes.Buffer
@@ -115,7 +148,7 @@ func newRig(t testing.TB) *rig {
 func (r *rig) move(screen size) {
 	var servers sync.WaitGroup
 	s := &server{size: screen}
-	relay := NewRelay(func() (*net.UnixConn, error) {
+	relay := NewRelay(&r.locks, func() (*net.UnixConn, error) {
 		fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		require.NoError(r, err)
 		servers.Go(func() { s.serve(os.NewFile(uintptr(fds[0]), "server")) })
@@ -147,6 +180,8 @@ func (r *rig) Room() int     { return r.room }
 func (r *rig) Close()        { r.closed = true }
 func (r *rig) State() []byte { return r.state[:] }
 
+func (r *rig) Silence() time.Duration { return r.silent }
+
 func (r *rig) Write(p []byte) {
 	require.LessOrEqual(r, len(p), r.room)
 	r.room -= len(p)
@@ -157,7 +192,7 @@ func (r *rig) turn() {
 	for _, viewer := range []*rig{r.beside, r} {
 		if viewer != nil && !viewer.closed {
 			viewer.room = MinRoom
-			r.relay.Serve(viewer)
+			r.relay.Serve(viewer, viewer.layout)
 		}
 	}
 	r.relay.Sweep()
@@ -196,6 +231,10 @@ func (r *rig) open(encodings ...int32) {
 // look asks for the screen, and calls between after each rectangle of the answer.
 func (r *rig) look(between func(i int)) []byte {
 	r.send(uint8(updateRequest), true, [4]byte{}, r.size)
+	return r.update(between)
+}
+
+func (r *rig) update(between func(i int)) []byte {
 	var head struct{ Kind, Count uint16 }
 	r.receive(&head)
 	require.Zero(r, head.Kind)
@@ -203,9 +242,18 @@ func (r *rig) look(between func(i int)) []byte {
 	screen := make([]byte, int(r.size.Width)*int(r.size.Height)*depth)
 	for i := range int(head.Count) {
 		var at rectangle
-		if r.receive(&at); at.Encoding == desktopSize {
+		switch r.receive(&at); at.Encoding {
+		case desktopSize:
 			r.size = at.Size
 			return r.look(between)
+		case keyPositions:
+			r.news = append(r.news, at.Encoding)
+			continue
+		case ledState:
+			var on lights
+			r.receive(&on)
+			r.news = append(r.news, on)
+			continue
 		}
 		row, pixels := int(at.Size.Width)*depth, r.pixels(at)
 		for y := range int(at.Size.Height) {

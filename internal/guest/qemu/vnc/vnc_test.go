@@ -18,7 +18,7 @@ func TestTheStateFitsAConnection(t *testing.T) {
 
 func TestAViewerOutlivesAMoveAtEveryRectangle(t *testing.T) {
 	for _, encoding := range []int32{rawEncoding, zrleEncoding} {
-		for _, format := range []pixelFormat{defaultFormat, {Bits: 16, Depth: 16, TrueColour: 1}, {Bits: 8}} {
+		for _, format := range []pixelFormat{defaultFormat, {Bits: 16, Depth: 16, TrueColour: 1}, {Bits: 8, TrueColour: 1}} {
 			t.Run(fmt.Sprint(encoding, format.Bits), func(t *testing.T) {
 				r := newRig(t)
 				r.open(encoding)
@@ -70,12 +70,12 @@ func TestNoKeyOrButtonSticksInAMove(t *testing.T) {
 	drag := []byte{pointerEvent, 1, 0, 5, 0, 5}
 	r := newRig(t)
 	r.open()
-	pressed := [][]byte{key(shift, true), key(capsLock, true), key(capsLock, false), key('A', true), drag}
+	pressed := [][]byte{key(shift, true), key(capsLock, true), key(capsLock, false), keyAt(0x1e, true), drag}
 	r.send([4]byte{cutText}, uint32(3), []byte("cut"), slices.Concat(pressed...))
 	r.until(func() bool { return len(r.input) == 0 })
 	r.relay.Settle()
 	r.until(func() bool { return len(r.server.heard()) > len(pressed) })
-	require.Equal(t, append(pressed, key('A', false)), r.server.heard())
+	require.Equal(t, append(pressed, keyAt(0x1e, false)), r.server.heard())
 
 	r.move(r.size)
 	r.send(key(shift, false))
@@ -85,6 +85,7 @@ func TestNoKeyOrButtonSticksInAMove(t *testing.T) {
 
 func TestABurstOfClicksIsSpacedAndOnlyMotionIsLeftOut(t *testing.T) {
 	r := newRig(t)
+	r.move(size{208, 70})
 	r.open()
 	var burst []byte
 	for x := range byte(100) {
@@ -104,7 +105,10 @@ func TestABurstOfClicksIsSpacedAndOnlyMotionIsLeftOut(t *testing.T) {
 }
 
 func TestOlderVersionsShakeHands(t *testing.T) {
-	for says, hears := range map[string]string{"RFB 003.003\n\x01": "\x00\x00\x00\x01", "RFB 003.007\n\x01\x01": "\x01\x01"} {
+	for says, hears := range map[string]string{
+		"RFB 003.003\n\x01": "\x00\x00\x00\x01", "RFB 003.007\n\x01\x01": "\x01\x01",
+		"RFB 003.005\n\x01": "\x00\x00\x00\x01", "RFB 003.889\n\x01": "\x00\x00\x00\x01",
+	} {
 		r := newRig(t)
 		r.send([]byte(says))
 		r.expect([]byte(version+hears), r.server.size, defaultFormat)
@@ -116,6 +120,7 @@ func FuzzViewer(f *testing.F) {
 	f.Add(encode([4]byte{setPixelFormat}, pixelFormat{Bits: 24}), true)
 	f.Add(encode([4]byte{setEncodings, 0, 255, 255}), true)
 	f.Add(encode(key(0, true), uint8(updateRequest), [9]byte{}), true)
+	f.Add(encode(keyAt(altGr, true), key(0x010000e9, true), key('A', true), [6]byte{pointerEvent, 255, 255}), true)
 	f.Fuzz(func(t *testing.T, input []byte, opened bool) {
 		r := newRig(t)
 		if opened {

@@ -48,6 +48,9 @@ func (c *Conn) TakeSlowly() { c.slow = true }
 // Ended reports whether Input will never grow.
 func (c *Conn) Ended() bool { return c.state.ended }
 
+// Unfinished reports whether a console's client had more to send when it sent the end of Input.
+func (c *Conn) Unfinished() bool { return c.state.more && !c.state.ended }
+
 // Room returns how many bytes may be written now.
 func (c *Conn) Room() int { return c.room }
 
@@ -75,6 +78,13 @@ func (c *Conn) State() []byte { return c.state.own[:] }
 
 // RoundTrip returns the smoothed round trip to the client, or zero if the path is new.
 func (c *Conn) RoundTrip() time.Duration { return c.peer.stream.RoundTrip() }
+
+// Silence returns for how long the desktop has run since it last heard from the client.
+// While it is called in every turn the client is asked to answer, so a live one is silent for at most probeEvery and a round trip.
+func (c *Conn) Silence() time.Duration {
+	c.peer.watched = true
+	return c.peer.silent
+}
 
 // place returns where the buffer for its input lies.
 func (c *Conn) place() (offset, size int) {
@@ -126,7 +136,7 @@ func (c *Conn) take(f frame) bool {
 		if s.head >= s.tail-s.head || int(s.tail)+len(f.data) > len(buffer) {
 			s.head, s.tail = 0, uint32(copy(buffer, c.Input()))
 		}
-		s.tail += uint32(copy(buffer[s.tail:], f.data))
+		s.tail, s.more = s.tail+uint32(copy(buffer[s.tail:], f.data)), f.number != 0
 	case f.kind == creditFrame && uint64(s.credit)+f.number <= maxCredit:
 		s.credit += uint32(f.number)
 	case f.kind == finFrame:

@@ -100,4 +100,5 @@ type connState struct {
 	own        [StateSize]byte
 	ending     uint8 // a place in endings, once it is closed
 	left       bool  // the client has forgotten it, and its service has yet to take the last of the input
+	more       bool  // see Conn.Unfinished
 }

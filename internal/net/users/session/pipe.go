@@ -35,6 +35,8 @@ type Pipe struct {
 	credit        int // for output
 	owed          int // input that has been read, for which the desktop has no credit yet
 
+	short, toldMore bool // the last Write left some over, and the last data frame said that more waits
+
 	asked, accepted bool
 	ending, ended   bool  // CloseWrite has been called, and its frame written
 	closing         bool  // Close has been called
@@ -75,6 +77,7 @@ func (p *Pipe) Write(b []byte) (int, error) {
 		return 0, p.err
 	}
 	p.enqueue()
+	p.short = len(b) > pipeOutput-p.output.Len()
 	return p.output.Write(b[:min(len(b), pipeOutput-p.output.Len())])
 }
 
@@ -144,11 +147,7 @@ func (p *Pipe) write(s *stream.Stream) {
 		frame{kind: creditFrame, conn: p.id, number: uint64(p.owed)}.write(s)
 		p.owed = 0
 	}
-	if data := p.output.Next(min(p.credit, turn)); len(data) > 0 {
-		writeData(s, p.id, data)
-		p.credit -= len(data)
-		p.changed()
-	}
+	p.writeOutput(s)
 	switch {
 	case p.output.Len() > 0 && p.credit > 0:
 		p.enqueue()
@@ -159,5 +158,22 @@ func (p *Pipe) write(s *stream.Stream) {
 	case p.ending && !p.ended:
 		p.ended = true
 		frame{kind: finFrame, conn: p.id}.write(s)
+	}
+}
+
+// writeOutput sends what there is credit for. A console is told whenever more waits, so that it lets no other input into a paste.
+func (p *Pipe) writeOutput(s *stream.Stream) {
+	more := func() bool { return p.service == Console && p.accepted && (p.output.Len() > 0 || p.short) }
+	before := p.credit
+	for left := min(p.credit, turn, p.output.Len()); left > 0 || more() && !p.toldMore && !p.ended; {
+		f := frame{kind: dataFrame, conn: p.id, data: p.output.Next(min(left, maxFrameData))}
+		if p.toldMore = more(); p.toldMore {
+			f.number = 1
+		}
+		f.write(s)
+		left, p.credit = left-len(f.data), p.credit-len(f.data)
+	}
+	if p.credit != before {
+		p.changed()
 	}
 }

@@ -15,6 +15,9 @@ import (
 // evictAfter is the silence after which a session that has nothing to lose is dropped to make room for another.
 const evictAfter = 5 * keepAlive
 
+// probeEvery is how often a silent client is asked to answer, while a service watches it.
+const probeEvery = 50 * time.Millisecond
+
 // ErrNotYet is how Handler.Accept holds up the client's session until the service is ready.
 var ErrNotYet = errors.New("the service is starting")
 
@@ -63,6 +66,9 @@ type peer struct {
 	conns  map[uint64]*Conn
 	ready  []*Conn // waiting for a turn
 	broken bool
+
+	watched bool // see Conn.Silence
+	probed  clock.Time
 }
 
 // NewServer takes up the sessions in memory, and lets their clients know where the desktop now is.
@@ -296,6 +302,11 @@ func (s *Server) Step(now clock.Time, elapsed time.Duration) {
 			s.drop(p)
 			continue
 		}
+		if p.watched && min(p.silent, now.Sub(p.probed)) >= probeEvery {
+			p.probed = now
+			p.stream.Ping()
+		}
+		p.watched = false
 		h := header{carry, p.id, p.serial, s.cfg.Boot, s.cfg.Epoch}
 		for again := true; again; again = p.mayServe() {
 			for p.mayServe() {

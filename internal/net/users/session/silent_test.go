@@ -40,3 +40,22 @@ func TestASilentClientWithNoConnectionMakesWayUnnoticed(t *testing.T) {
 func TestAConnectionTakesTheRoomThatItDidInTheReleaseBefore(t *testing.T) {
 	require.EqualValues(t, 96, unsafe.Sizeof(connState{}))
 }
+
+func TestAWatchedClientIsSilentOnlyInAnOutage(t *testing.T) {
+	r := newRig(t, 1, mib)
+	r.delay, r.loss = 80*time.Millisecond, 0.02
+	client := r.client()
+	r.mustDial(client, "echo")
+	longest := func(watched time.Duration) (silence time.Duration) {
+		for range watched / (2 * time.Millisecond) {
+			for c := range r.desktop.Conns(0) {
+				silence = max(silence, c.Silence())
+			}
+			r.step(2 * time.Millisecond)
+		}
+		return silence
+	}
+	require.Less(t, longest(10*time.Second), 2*r.delay+3*probeEvery)
+	r.dead[client] = true
+	require.Greater(t, longest(time.Second), time.Second-2*r.delay)
+}

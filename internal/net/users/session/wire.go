@@ -133,7 +133,7 @@ type frameKind uint8
 const (
 	// openFrame asks for the service that its data names, and gives credit. The answer is credit, or a close.
 	openFrame   frameKind = iota + 1
-	dataFrame             // uses credit
+	dataFrame             // uses credit; from a console's client, a number of 1 says that more waits behind it
 	creditFrame           // lets the other end send that many more bytes
 	finFrame              // the client will send no more
 	closeFrame            // its sender has forgotten the connection; the number is a place in endings

@@ -1,0 +1,71 @@
+package vnc
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnUpdateEndsInTheFormatInWhichItBegan(t *testing.T) {
+	small := pixelFormat{Bits: 8, Depth: 8, TrueColour: 1}
+	for _, encoding := range []int32{rawEncoding, zrleEncoding} {
+		for _, moves := range []bool{false, true} {
+			t.Run(fmt.Sprint(encoding, moves), func(t *testing.T) {
+				r := newRig(t)
+				r.move(size{200, 200})
+				r.open(encoding)
+				old := r.look(func(i int) {
+					if i == 0 {
+						r.send([4]byte{setPixelFormat}, pixelFormat{Bits: 16}, [4]byte{setPixelFormat}, small, keyAt(0x1e, false))
+						r.turn()
+						require.Empty(t, r.input, "keys do not wait for the update")
+					} else if i == 1 && moves {
+						r.move(r.size)
+					}
+				})
+				if !moves {
+					require.Equal(t, r.server.picture(r.format), old)
+				}
+				r.format = small
+				require.Equal(t, r.server.picture(small), r.look(func(int) {}))
+			})
+		}
+	}
+}
+
+func TestANewSizeWaitsForARequest(t *testing.T) {
+	r := typing(t, desktopSize)
+	r.move(size{65, 33})
+	r.until(func() bool {
+		for _, f := range r.relay.feeds {
+			return f.next != nil
+		}
+		return r.output.Len() > 0
+	})
+	require.Zero(t, r.output.Len())
+
+	r.send(uint8(updateRequest), false, [4]byte{}, r.size)
+	r.expect([2]byte{framebufferUpdate}, uint16(1), rectangle{Size: r.server.size, Encoding: desktopSize})
+	r.size = r.server.size
+	require.Equal(t, r.server.picture(r.format), r.update(func(int) {}), "a request for the whole screen still gets it")
+}
+
+func TestAnEmptyUpdateIsPassedOn(t *testing.T) {
+	r := typing(t)
+	r.server.still.Store(true)
+	r.server.tell(encode([4]byte{framebufferUpdate}))
+	r.look(func(int) { t.Error("it has a rectangle") })
+}
+
+func TestAViewerThatWantsAColourMapGetsOneAtAnyDepth(t *testing.T) {
+	r := newRig(t)
+	r.open()
+	r.format = pixelFormat{Bits: 16, Depth: 16}
+	r.send([4]byte{setPixelFormat}, r.format)
+	var colours [256][3]uint16
+	r.expect([4]byte{colourMapEntries}, uint16(len(colours)))
+	r.receive(&colours)
+	require.Equal(t, [3]uint16{0, 0, 0xffff}, colours[0xc0])
+	require.Equal(t, r.server.picture(r.format), r.look(func(int) {}))
+}

@@ -1,0 +1,40 @@
+# What a viewer's keys and pointer become
+
+**The problem.** With a real viewer, German arrived with letters missing, the pointer was up to 640 pixels off, and a key repeated through an outage. The relay had only been tried with American text.
+It was read against RFC 6143 and the sources of QEMU 7.2, TigerVNC 1.12 and noVNC 1.7, and then run with those viewers and noVNC 1.3 under Xvfb, with the guest kernel's input events as the judge.
+
+## Keys
+
+| Option | Verdict |
+|---|---|
+| Pass positions on | Chosen, for viewers that send them. It needs no table, and any layout works |
+| `-k LAYOUT` for each desktop | Rejected. QEMU then ignores positions, even from viewers that have them. It fakes no Shift, needs a reboot, and a setting that the release before refuses |
+| A table in the relay, chosen for each connection | Chosen, for the other viewers. The relay fakes Shift and AltGr, as the RFC asks. The layout is in the service's number, since a connection's 64 bytes are full |
+
+The tables were printed with libxkbcommon from Debian 12's XKB data: each key of the four rows, plain, with Shift and with AltGr.
+
+A wrong guess: finding a character at the level that the viewer holds, where it is on two keys. A release that came after the modifier's could then name the other key, and leave the first down.
+
+QEMU keeps Ctrl+Alt+digit for switching its own consoles unless its server is bound to a display. That shows only in its source.
+
+## Lock keys
+
+QEMU's own `lock-key-sync` counts presses, and forgets the count in a move, which is why it was off. But it also reports the keyboard's lights only when that is on, and stays out of the way of a client that asks for them. So it is on, and the relay asks.
+
+The lights alone are not enough. They lag a press, so a letter typed just after Caps Lock would turn it again, and a guest may never set them. Counting alone misses what the guest does itself.
+So the state turns with each press, follows a light when that changes and no lock was pressed for 500 ms, and lies in the guest's reserve. A viewer that takes lights is told that state, and only when it changes: noVNC would answer a repeat of a stale one by pressing Caps Lock.
+
+## Held keys
+
+A client speaks once a second when idle, and a viewer's own repeats begin after 500 to 660 ms, so silence alone cannot tell a held key from an outage before the guest has begun to repeat at 500 ms. Releasing at half a second of plain silence would also let go of every key that does not repeat, such as the first of two.
+So the desktop sends empty records while something is held, which clients of every release acknowledge. In a simulation with a round trip of 160 ms and 2% loss, a live client was never silent for 310 ms. It costs 20 small packets a second each way, and only while a key is down.
+
+Modifiers and buttons wait 2 s, since releasing one ends a drag or opens a menu. They cannot stay down for ever: the user may come back on another laptop.
+
+## The pointer
+
+A virtio tablet was chosen over a USB one. Debian's cloud kernel has its driver and no USB at all, images need virtio drivers anyway, and it needs no controller. Windows needs `vioinput`. QEMU's relative mode was left out, since neither viewer has it.
+
+## What an upgrade costs
+
+The release before refuses a guest that has a tablet, and hangs up on a viewer that sends positions. A guard that waited for every node was tried for the network card, and removed because it missed silent sites. So both are in the upgrade's notes.
