@@ -28,6 +28,7 @@ type Standing struct {
 	Leader cluster.Node
 	Log    [][]byte
 	Leased bool `cbor:",omitempty"`
+	Newest int  `cbor:",omitempty"` // of the machine's versions
 
 	Ancestry lineage.Log `cbor:",omitzero"`
 
@@ -66,7 +67,8 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	}
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Ancestry: m.ancestry()})
+	_, newest := m.cfg.Machine.Versions()
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Newest: newest, Ancestry: m.ancestry()})
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {
@@ -87,9 +89,17 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 	}
 	m.census.answers[from] = s
 	if m.raft == nil && len(m.Awaited()) == 0 && !m.Bereft() {
+		_, newest := m.cfg.Machine.Versions()
+		m.alike = !slices.ContainsFunc(m.cfg.Founders, func(node cluster.Node) bool {
+			s := m.census.answers[node]
+			return node != m.cfg.Self && (s == nil || s.Newest != newest)
+		})
 		m.admit(m.toFollow())
 	}
 }
+
+// Alike reports whether the census that admitted this member found every founder on the same version as itself.
+func (m *Member) Alike() bool { return m.alike }
 
 // newest returns the newest log that the census has seen, in the highest term, with this member's vote in that term spent.
 // It also returns the leader of that term, if any node knows of one.

@@ -26,6 +26,7 @@ type group struct {
 	now    clock.Time
 	events []event // in the order of their times
 	nodes  map[cluster.Node]*testNode
+	newest map[cluster.Node]int // the version of each node's machine
 	lose   func(from, to cluster.Node, msg *pb.Message) bool
 }
 
@@ -38,6 +39,7 @@ type event struct {
 type testNode struct {
 	*Member
 	g        *group
+	name     cluster.Node
 	fs       *memfs.FS
 	stopped  bool
 	diskTime time.Duration
@@ -59,7 +61,7 @@ func newGroup(t *testing.T, site Site) *group {
 func founded(nodes ...cluster.Node) Site { return Site{Nodes: nodes, Founders: nodes} }
 
 func (g *group) start(name cluster.Node, fs *memfs.FS) *testNode {
-	n := &testNode{g: g, fs: fs, diskTime: time.Millisecond}
+	n := &testNode{g: g, name: name, fs: fs, diskTime: time.Millisecond}
 	var err error
 	n.Member, err = Open(Config{
 		Self: name, Site: g.site, Loop: n, Rand: rand.New(rand.NewPCG(raftID(name), uint64(g.now))), Log: slog.New(slog.DiscardHandler),
@@ -140,6 +142,11 @@ func (n *testNode) Go(work, done func()) { n.After(n.diskTime, func() { work(); 
 func (n *testNode) Apply(_, _ uint64, entry []byte) error {
 	n.entries = append(n.entries, string(entry))
 	return nil
+}
+
+// Versions counts the entries that say "upgrade".
+func (n *testNode) Versions() (present, newest int) {
+	return strings.Count(strings.Join(n.entries, " "), "upgrade"), n.g.newest[n.name]
 }
 
 func (n *testNode) Snapshot() func() []byte {

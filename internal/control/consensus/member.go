@@ -56,6 +56,9 @@ type Machine interface {
 	Apply(index, term uint64, entry []byte) error
 	Snapshot() (encode func() []byte) // which is called off the loop
 	Restore(snapshot []byte) error
+
+	// Versions returns the version of the rules by which entries are now applied, and the newest that this daemon has.
+	Versions() (present, newest int)
 	Ancestry() lineage.Log
 }
 
@@ -123,6 +126,7 @@ type Member struct {
 	census *census       // until admitted
 	raft   *raft.RawNode // once admitted
 	ticker *loop.Alarm
+	alike  bool // see Alike
 
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
@@ -144,7 +148,7 @@ type Member struct {
 	beating    bool // Raft's clock has just ticked
 
 	unsaved  int    // bytes applied since the last snapshot began
-	changed  uint64 // the index at which conf last did
+	changed  uint64 // the index at which conf or the machine's version last did
 	encoding bool
 }
 

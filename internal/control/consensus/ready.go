@@ -100,8 +100,12 @@ func (m *Member) applyEntry(e *pb.Entry) error {
 	case change != nil:
 		m.conf, m.changed = m.raft.ApplyConfChange(change), m.applied
 	case len(e.Data) > 0:
+		before, _ := m.cfg.Machine.Versions()
 		if err := m.cfg.Machine.Apply(e.GetIndex(), e.GetTerm(), e.Data); err != nil {
 			return err
+		}
+		if after, _ := m.cfg.Machine.Versions(); after != before {
+			m.changed = m.applied
 		}
 	}
 	m.unsaved += len(e.Data)
@@ -111,6 +115,7 @@ func (m *Member) applyEntry(e *pb.Entry) error {
 
 // snapshot compacts the log if that is due. The state is encoded off the loop, which every disk write and cutover needs.
 // A census and a new node read the group from the snapshot, so each change of it makes one due.
+// So does a new version, so that no later start replays entries by the old rules.
 func (m *Member) snapshot() {
 	last := m.log.snapshotIndex
 	if m.encoding || m.changed <= last && m.applied < last+m.cfg.SnapshotEvery && m.unsaved < snapshotBytes {

@@ -26,27 +26,6 @@ const (
 // ErrUncertain means that a command was applied or refused while this node was not following the log.
 var ErrUncertain = errors.New("the ledger's answer was missed")
 
-var commands = wire.NewUnion(map[byte]any{
-	1: SetHealth{}, 2: LoseNode{}, 3: LoseSite{}, 4: NameImage{}, 6: SetUplink{}, 5: Barrier{}, 7: SetSpace{}, 8: SetAilment{}, 9: RecordTraffic{},
-	10: Create{}, 11: Grant{}, 12: SetPower{}, 13: Reboot{}, 14: Start{}, 15: Delete{}, 16: PowerOff{}, 17: Wake{}, 18: SetHardware{},
-	20: List{}, 21: Unlist{}, 22: Assign{}, 23: Salvage{}, 24: Resign{}, 25: Yield{}, 26: Shun{}, 27: SetRot{}, 28: Forfeit{}, 29: SetHoldup{},
-	30: RequestMove{}, 31: EndMove{}, 32: RecordStall{}, 33: Prepare{}, 34: Spread{}, 35: Mismatch{},
-	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{}, 47: Shift{}, 48: Withdraw{}, 49: Cede{},
-	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},
-	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
-	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
-	80:  ForgetImage{},
-	85:  SetUnable{},
-	90:  SetCommute{},
-	110: AddSites{},
-	120: Trash{}, 121: Undelete{}, 122: Attest{}, 123: Erase{}, 124: Purge{}, 125: Purged{}, 126: Erased{}, 127: CountDown{},
-	130: Adopt{}, 131: Recover{}, 132: Reregister{}, 133: LoseSilentNode{}, 134: LoseSilentSite{}, 135: EndDoubt{}, 136: Permit{},
-	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
-	170: Trace{},
-	180: OweMismatch{}, 181: MismatchDelivered{},
-	195: SetDetours{},
-})
-
 // A batch is one entry of the log. A daemon's first batch joins the site, and each later one is
 // applied only straight after the one before. So a daemon may repeat a batch until it sees it
 // applied, and nothing that a daemon proposed takes effect once another has taken its place.
@@ -84,6 +63,9 @@ type Config struct {
 	Sites   []cluster.Site
 	Stopped time.Time // as in a batch
 	Loop    loop.Loop
+
+	// Alike, unless it is nil, reports whether all of the site's founders are known to speak this daemon's version.
+	Alike func() bool
 
 	// Submit offers an entry to the log, which may lose it.
 	Submit func([]byte)
@@ -130,7 +112,7 @@ func (l *Ledger) Joined() uint64 {
 func (l *Ledger) Join(met ...cluster.Member) {
 	if l.Joined() == 0 {
 		cold := !slices.ContainsFunc(append(met, l.cfg.Self), func(m cluster.Member) bool { return l.Member(m.Node) == m })
-		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold, Stopped: l.cfg.Stopped})
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold && !l.founding(), Stopped: l.cfg.Stopped})
 	}
 }
 
@@ -173,6 +155,9 @@ func (l *Ledger) Resubmit() {
 func (l *Ledger) submit(b batch) {
 	b.By, b.Daemon, b.Now = l.cfg.Self, l.cfg.Daemon, l.cfg.Loop.Wall()
 	l.entry, l.number, l.inFlight = wire.Append([]byte{format}, b), b.Number, len(b.Commands)
+	if b.Number == 0 && l.founding() {
+		l.entry[0] = foundingFormat
+	}
 	l.repeat = repeatAfter
 	l.Resubmit()
 }
@@ -188,6 +173,10 @@ func (l *Ledger) Apply(index, term uint64, entry []byte) error {
 
 func (s *State) apply(index, term uint64, entry []byte) (changed []string, results []error, err error) {
 	var b batch
+	founding := len(entry) > 0 && entry[0] == foundingFormat
+	if founding {
+		entry = append([]byte{format}, entry[1:]...)
+	}
 	if err := decode(entry, func(body []byte) error { return wire.Decode(body, &b) }); err != nil {
 		return nil, nil, fmt.Errorf("ledger entry %d: %w", index, err)
 	}
@@ -203,7 +192,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 		}
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
-		if t.agree(); b.Cold {
+		if t.raise(founding); b.Cold {
 			t.branch()
 		}
 	case b.Daemon == n.Daemon && b.Number == n.Batch+1:

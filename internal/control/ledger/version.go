@@ -12,7 +12,7 @@ import (
 // the protocol it speaks, and the ledger is in the newest that all do. A release that adds a command, or a field that changes
 // what one does, makes that command novel. One that changes what an old command does must look at State.Version as it applies it.
 
-// firstVersion is that of a new ledger.
+// firstVersion is that of a ledger with no entries.
 const firstVersion = 1
 
 // GuardedSince is the version from which orders are bound to what their operator saw, and no last copy is given up.
@@ -21,6 +21,10 @@ const GuardedSince = 3
 // Version4 is the newest version. A command that it adds needs it, and a rule that it changes holds only from it on.
 const Version4 = 4
 
+// foundingFormat begins a node's first join of a new site whose founders all speak its version. The ledger takes that
+// version at once. A daemon that knows no such entry would apply it by other rules, so the format makes it stop.
+const foundingFormat = 2
+
 // ErrTooNew refuses a command that some node of the site would not understand.
 var ErrTooNew = errors.New("needs a newer release on every node of the site")
 
@@ -28,15 +32,28 @@ var ErrTooNew = errors.New("needs a newer release on every node of the site")
 // a daemon which cannot read the command refuses it just as the others do.
 type novel interface{ needs() int }
 
+// Versions returns the ledger's version, and the newest that this daemon speaks.
+func (s *State) Versions() (present, newest int) { return s.Version, s.speaks }
+
+// founding reports whether this daemon's join would be a founding entry. A ledger that was forced from nothing is not new.
+func (l *Ledger) founding() bool {
+	fresh := len(l.Nodes) < cluster.MinNodes && l.Nodes[l.cfg.Self.Node].Health == Absent && !l.Directory.Review.Old
+	return fresh && l.cfg.Alike != nil && l.cfg.Alike()
+}
+
 // agree raises the version to the newest that every node speaks. One that is away holds it back, until it is declared lost.
-func (t *txn) agree() {
+func (t *txn) agree() { t.raise(false) }
+
+// raise is agree, which a founding entry need not wait for the other founders to do.
+func (t *txn) raise(founding bool) {
 	var spoken []int
 	for _, n := range t.Nodes {
 		if n.Health != Lost {
 			spoken = append(spoken, n.Version)
 		}
 	}
-	if len(t.Nodes) < cluster.MinNodes || len(spoken) == 0 || slices.Min(spoken) <= t.Version { // a new site has yet to hear from its founders
+	unheard := len(t.Nodes) < cluster.MinNodes && !founding // a new site has yet to hear from its founders
+	if unheard || len(spoken) == 0 || slices.Min(spoken) <= t.Version {
 		return
 	}
 	used := t.Version > firstVersion || len(t.Desktops) > 0
@@ -48,7 +65,9 @@ func (t *txn) agree() {
 		t.branch()
 		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && t.Version >= Version4 }, t.root)
 	}
-	t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
+	if used || !founding {
+		t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
+	}
 }
 
 // admits refuses a command that needs a later version than the ledger's.

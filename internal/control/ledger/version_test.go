@@ -31,6 +31,7 @@ type mixedSite struct {
 	log     [][]byte
 	daemons map[cluster.Node]*Ledger
 	started uint64
+	alike   bool
 }
 
 func newMixedSite(t *testing.T, versions map[cluster.Node]int) *mixedSite {
@@ -71,7 +72,7 @@ func (s *mixedSite) daemon(node cluster.Node, version int) *Ledger {
 	s.started++
 	l := New(Config{
 		Self: cluster.Member{Node: node, Incarnation: 1}, Daemon: s.started, Loop: stillLoop{},
-		Submit: func(entry []byte) { s.log = append(s.log, entry) }, Changed: func([]string) {},
+		Submit: func(entry []byte) { s.log = append(s.log, entry) }, Changed: func([]string) {}, Alike: func() bool { return s.alike },
 	})
 	l.speaks = version
 	return l
@@ -123,6 +124,20 @@ func TestANewCommandWaitsUntilEveryNodeUnderstandsIt(t *testing.T) {
 	require.ErrorContains(t, s.start("a/3", 1), tooOld)
 	require.ErrorContains(t, s.daemon("a/4", 1).Restore(s.daemons["a/1"].Snapshot()()), tooOld)
 	require.NoError(t, s.daemon("a/4", 2).Restore(s.daemons["a/1"].Snapshot()()))
+}
+
+func TestFoundersThatAreAlikeBeginInTheirVersion(t *testing.T) {
+	s := newMixedSite(t, map[cluster.Node]int{"a/1": 1, "a/2": 1, "a/3": 1})
+	s.log, s.daemons, s.alike = nil, map[cluster.Node]*Ledger{}, true
+	s.unions[GuardedSince], s.unions[Version4] = s.unions[2], s.unions[2]
+	for _, node := range []cluster.Node{"a/1", "a/2", "a/3"} {
+		require.NoError(t, s.start(node, Version4))
+		require.Equal(t, Version4, s.daemons[node].Version)
+		require.NoError(t, s.propose(novelty{})[0])
+		require.Zero(t, s.daemons[node].Directory.Review, "a new site has nothing to review")
+	}
+	require.Error(t, decode(s.log[0], func([]byte) error { return nil }), "a daemon of version 3 must not apply it by its own rules")
+	require.ErrorContains(t, s.start("a/4", GuardedSince), "has moved on to protocol version 4")
 }
 
 func TestANodeThatIsAwayHoldsTheVersionBackUntilItIsLost(t *testing.T) {
