@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -39,10 +40,14 @@ const (
 	poll     = 10 * time.Millisecond
 )
 
+var clustersAtOnce = flag.Int("clusters", 0, "how many clusters run at once, in place of a share of the cores")
+
 // clusters bounds how many run at once, since their desktops are held to real leases.
 var clusters = sync.OnceValue(func() chan struct{} {
 	cores := runtime.GOMAXPROCS(0)
 	switch build, _ := debug.ReadBuildInfo(); {
+	case *clustersAtOnce > 0:
+		return make(chan struct{}, *clustersAtOnce)
 	case slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
 		return make(chan struct{}, max(cores/4, 1))
 	case holdToDeadlines:
