@@ -29,6 +29,7 @@ var codes = []struct {
 }{
 	{site.ErrNotFound, connect.CodeNotFound},
 	{ledger.ErrDeleted, connect.CodeNotFound},
+	{ledger.ErrContested, connect.CodeFailedPrecondition},
 	{ledger.ErrNotDeleted, connect.CodeFailedPrecondition},
 	{ledger.ErrExists, connect.CodeAlreadyExists},
 	{ledger.ErrFull, connect.CodeResourceExhausted},

@@ -100,7 +100,10 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			continue
 		}
 		for _, twin := range d.Twins {
-			if agent.Unsettled(d.Name) > stuckAfter {
+			if twin.Site == d.Contested {
+				troubles.add(fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
+					"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", twin.Site), d.Name)
+			} else if agent.Unsettled(d.Name) > stuckAfter {
 				troubles.add(fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
 					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
 			}

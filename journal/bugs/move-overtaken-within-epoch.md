@@ -10,8 +10,9 @@ A tester met it again after `declare-lost`, with a resized desktop that resumed 
 
 **Fix.** Each greeting has the present sighting. A site that still refuses one says what it knows of the desktop.
 
-**What is left.** A stale twin is rightly refused, and its move fails after 10 minutes. So is a desktop whose site was restored in protocol version 2 to before a resize or a deletion, until its epochs have caught up.
+**Second fix.** That left a desktop whose site was restored in protocol version 2, which held no review, to before a resize or a deletion. It was refused until its epochs had caught up. The test for it showed that no other site could find it either.
+A node that meets an offer or an answer which is behind what it knows of the same site now says so, and the owner's ledger raises the desktop above that. A refusal alone would have carried the news only to a move. A stale twin is still rightly refused, since its ledger has the other on record.
 
-**Cost.** None.
+**Cost.** One datagram in answer to an offer that is merely late. The desktop's checkpoints are set aside, as after any restore.
 
-**Test.** `TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby` on real nodes.
+**Test.** `TestADesktopWhoseResizeARestoreHasUndoneStillMovesToItsStandby` on real nodes, and `TestADesktopThatWasRestoredWithNoReviewStillMovesToItsStandbysSite` in the simulation.

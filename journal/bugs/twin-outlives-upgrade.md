@@ -15,10 +15,14 @@ Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [era
 
 **Cost.** A stale copy from a backup of version 2 boots, and runs until both sites are in version 3. There are two new ledger commands. The rule has no model.
 
-**Status** open in three cases. Each lacks a fact that a site in version 2 never stored or sends, so a change could only swap the harm for its opposite.
+**Three cases were left,** each for want of a fact that a site in version 2 never stored or sends.
 
-- A twin begins at a site in version 2 after the real one's site has been upgraded, and that whole site restarts before the other is upgraded. A site in version 2 tells only an epoch, so this looks exactly like a restore from before a move to it. Giving way is right far more often, and the disk is kept.
-- The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both then run, under an alarm, until an operator erases one.
-- A site is restored from before a desktop left, and was erased elsewhere in version 2. It runs it again, since its ledger and the other's are just as they would be had a twin been erased.
+| Case | What became of it |
+|---|---|
+| A twin begins at a site in version 2 after the real one's site has been upgraded, and that whole site restarts before the other is upgraded | It went with version 2, which no node of this release talks to |
+| The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both ran, under an alarm | Each site sends its own exit with its question, so the answer can say that the other has not been shown stale either. Only then are both stopped, until an operator has deleted one. Stopping at the first answer would have stopped a real desktop whose twin was about to give way. It costs the memory of both |
+| A site is restored from before a desktop left, and was erased elsewhere in version 2. It ran it again, since a twin's erasure looks the same | The review at the upgrade has by then raised a real desktop above any erased twin. So every later review takes an erasure in a later epoch for the desktop's own, and sets the disk aside |
 
-**Test.** `internal/control/ledger/twins_test.go`, and `TestTwinsFindOutFromTheirMovesWhichIsStale` in the simulation. `TestATwinThatBeginsAtASiteNotYetUpgradedStopsNoRealDesktop` and `TestADesktopThatAnEarlierReleaseErasedElsewhereDoesNotOutliveARestore` show what is open.
+What cannot be fixed is the last case with a backup from version 2 itself: the ledger that starts from it is byte for byte that of a real desktop whose site is upgraded. It is a limit in the guarantees.
+
+**Test.** `twins_test.go` in `internal/control/ledger` and in `internal/lab/sim`.

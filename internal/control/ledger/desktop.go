@@ -59,6 +59,9 @@ type Desktop struct {
 	// Sole means that it is Deleted, by a site that knew it to have no twin (N6).
 	Sole bool `cbor:",omitempty"`
 
+	// Contested is the site of a twin from which nothing tells this desktop. Neither runs while that is among its Twins.
+	Contested cluster.Site `cbor:",omitempty"`
+
 	// Disowned means that it is this site's ledger that has forgotten the desktop, so that any of its nodes may have the disk.
 	Disowned bool `cbor:",omitempty"`
 

@@ -58,6 +58,9 @@ func (t *txn) power(d *Desktop, on bool) error {
 	if d.Stopped != on {
 		return nil
 	}
+	if err := d.errIfContested(); err != nil && on {
+		return err
+	}
 	d.Stopped, d.Crowded, d.Outage, d.Overhead = !on, false, Stall{}, t.overhead(d.Spec)
 	d.renew(t.Index)
 	switch {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,12 +40,13 @@ func (h *History) addTwin(twin Twin) {
 }
 
 // MayBeTwin reports whether a sighting may be of a resident's twin, and so must not stop it, however late its epoch.
+// Once no review is wary, a desktop has outranked every twin that has gone, so an erasure in a later epoch was its own.
 func (s *State) MayBeTwin(seen Sighting) bool {
 	d := s.Desktop(seen.Name)
 	if !s.Guarded() || d.Presence != Resident || seen.Site == s.Site || seen.Site == "" || seen.Sole && seen.ID == d.Spec.ID {
 		return false
 	}
-	return s.Directory.Review.Wary || len(d.Twins) > 0 || seen.Deleted && !seen.Sole
+	return s.Directory.Review.Wary || len(d.Twins) > 0 || seen.Deleted && !seen.Sole && s.Version < Version4
 }
 
 // rivals reports whether a sighting in a site's answer to a review is such a one, and cannot be from the resident's own past.
@@ -114,6 +116,9 @@ type SettleTwin struct {
 	By cluster.Site
 	Sighting
 	Exit Exit `cbor:",omitzero"`
+
+	// Contests means that this desktop's own Exit has not shown that one to be stale.
+	Contests bool `cbor:",omitempty"`
 }
 
 func (SettleTwin) needs() int { return GuardedSince }
@@ -126,7 +131,7 @@ func (c SettleTwin) Decides(s *State) bool {
 	if _, ok := d.Twin(c.By); !ok || d.Attempt != nil {
 		return false
 	} else if c.owned() {
-		return c.ID == d.Spec.ID && d.missed(c.Exit)
+		return c.ID == d.Spec.ID && (d.missed(c.Exit) || s.Version >= Version4 && s.Directory.Review.Round == 0 && c.Contests != (d.Contested == c.By))
 	}
 	return c.leadsOn(s) || s.Directory.Review.Round == 0
 }
@@ -141,7 +146,9 @@ func (c SettleTwin) apply(t *txn) error {
 		return ErrStale
 	}
 	twin, _ := t.Desktop(c.Name).Twin(c.By)
-	if c.owned() {
+	if c.owned() && !t.Desktop(c.Name).missed(c.Exit) {
+		return t.edit(c.Name, c.contest(t))
+	} else if c.owned() {
 		c.Epoch = max(c.Epoch, t.Desktop(c.Name).Sighting().Epoch) // or a review would take others' news of this one for a desktop that was forgotten
 		if review := t.Directory.Review; twin.Fresh {
 			if t.lift(); review.Round == 0 {
@@ -153,6 +160,9 @@ func (c SettleTwin) apply(t *txn) error {
 	}
 	leadsOn := c.leadsOn(t.State)
 	return t.edit(c.Name, func(d *Desktop) error {
+		if d.Contested == c.By {
+			d.Contested = ""
+		}
 		if d.dropTwin(c.By); leadsOn {
 			d.addTwin(Twin{c.Site, c.Epoch, twin.Fresh})
 			return nil
@@ -166,6 +176,34 @@ func (c SettleTwin) apply(t *txn) error {
 		t.prevail(d, twin)
 		return nil
 	})
+}
+
+// contest stops a desktop that nothing tells from its twin, whose site does the same, until an operator has deleted one of them.
+func (c SettleTwin) contest(t *txn) func(*Desktop) error {
+	return func(d *Desktop) error {
+		if d.Contested = ""; !c.Contests {
+			return nil
+		}
+		d.Contested, d.PoweredOff = c.By, false
+		t.note(Event{Action: "desktop.contested", Subject: d.Name, Detail: fmt.Sprintf("site %s has it too, and nothing shows which is stale", c.By)})
+		return t.power(d, false)
+	}
+}
+
+// Contests reports whether a desktop of the name is in use here, and is not shown to be stale by its twin's exit from this site.
+func (s *State) Contests(name string, exit Exit) bool {
+	d := s.Desktop(name)
+	return s.Version >= Version4 && d.InUse() && s.Directory.Review.Round == 0 && !d.missed(exit)
+}
+
+// ErrContested refuses to start a desktop that nothing tells from its twin.
+var ErrContested = errors.New("is at two sites, and nothing shows which of the two is stale")
+
+func (d *Desktop) errIfContested() error {
+	if _, ok := d.Twin(d.Contested); !ok {
+		return nil
+	}
+	return fmt.Errorf("desktop %s %w: delete it at %s or at %s, with a client file that lists only that site's nodes", d.Name, ErrContested, d.Site, d.Contested)
 }
 
 // prevail has every site take a resident's word over that of a twin which has gone, once it has no other.

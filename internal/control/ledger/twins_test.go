@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // settle has site d say that it owns the desktop in epoch 2.
@@ -61,9 +60,11 @@ func TestATwinFromBeforeAnUpgradeStopsNoRealDesktopLater(t *testing.T) {
 	require.False(t, f.Desktop(twin.Name).Sighting().Sole)
 }
 
+// The upgrade finds the erasure, and the desktop outranks it for every later review.
 func TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop(t *testing.T) {
 	f, name := newReviewFixture(t)
-	f.coldStart()
+	f.Version = GuardedSince - 1
+	f.upgradeAll()
 	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
 	f.hear("d", erased)
 	f.says(SettleTwin{By: "d", Sighting: erased})
@@ -75,6 +76,12 @@ func TestATwinThatAnEarlierReleaseErasedStopsNoRealDesktop(t *testing.T) {
 	require.Empty(t, d.Twins)
 	require.Greater(t, d.Sighting().Epoch, erased.Epoch)
 	require.ElementsMatch(t, []cluster.Site{"b", "c", "d"}, d.Tell)
+
+	f.Version = Version4
+	f.coldStart()
+	f.hear("d", erased)
+	f.answer("b", "c")
+	require.Equal(t, Resident, f.Desktop(name).Presence)
 }
 
 func TestTheErasureOfATwinEndsOnceTheRealDesktopIsHeardOf(t *testing.T) {
@@ -134,12 +141,40 @@ func TestADesktopThatASiteNewToTheLedgerHasErasedIsSetAside(t *testing.T) {
 // Site a is restored from before the desktop left for d, which erased it in version 2.
 func TestADesktopThatAnEarlierReleaseErasedElsewhereDoesNotOutliveARestore(t *testing.T) {
 	f, name := newReviewFixture(t)
+	f.Version = Version4
 	f.coldStart()
 	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
 	f.hear("d", erased)
 	f.answer("b", "c")
 	f.says(SettleTwin{By: "d", Sighting: erased})
-	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.NotEqual(t, Resident, f.Desktop(name).Presence) })
+	require.NotEqual(t, Resident, f.Desktop(name).Presence)
+	require.NotEmpty(t, f.Doubts("a/1", name, erased.ID), "its disk is set aside, since that may have been a twin")
+}
+
+func TestAContestedDesktopStartsOnlyOnceItsTwinIsDeleted(t *testing.T) {
+	f, twin := upgradedBeside(t, Sighting{Site: "d", Epoch: 9})
+	f.Version = Version4
+	start := SetPower{Name: twin.Name, On: true}
+	for _, end := range []SettleTwin{{By: "d", Sighting: twin}, {By: "d", Sighting: Sighting{Name: twin.Name, ID: twin.ID, Site: "d", Epoch: 10, Deleted: true}}} {
+		f.says(SettleTwin{By: "d", Sighting: twin, Contests: true})
+		require.True(t, f.Desktop(twin.Name).Stopped)
+		require.ErrorIs(t, f.try(start), ErrContested)
+		f.says(end)
+		f.do(start)
+	}
+}
+
+func TestOnlyADesktopThatCanBeNoTwinOutranksWhatItsLedgerHasForgotten(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = Version4
+	forgotten := Outrank{Sighting{Name: name, ID: specOf(name).ID, Site: "a", Epoch: 7}}
+	require.False(t, Outrank{f.Desktop(name).Sighting()}.IsNews(f.State))
+	f.do(NoteTwin{Sighting{Name: name, Site: "d", Epoch: 1}})
+	require.ErrorIs(t, f.try(forgotten), ErrStale)
+	f.says(SettleTwin{By: "d", Sighting: Sighting{Name: name}})
+	forgotten.Epoch += f.Desktop(name).Sighting().Epoch
+	f.do(forgotten)
+	require.Greater(t, f.Desktop(name).Sighting().Epoch, forgotten.Epoch)
 }
 
 func TestASiteThatIsNewToTheLedgerIsAskedAboutTwins(t *testing.T) {

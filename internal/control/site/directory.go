@@ -49,10 +49,12 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 		} else if msg.Search == a.muster.search {
 			a.muster.answered(from.Site(), msg)
 		} else if e := a.tasks[msg.Name]; e != nil && e.twinSearch != 0 && e.twinSearch == msg.Search {
-			e.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit})
+			e.settleTwin(ledger.SettleTwin{By: from.Site(), Sighting: msg.Sighting, Exit: msg.Exit, Contests: msg.Contests})
 		} else if e != nil {
 			e.canvassed(from.Site(), msg)
 		}
+	case Overtaken:
+		a.overtaken(msg)
 	case Prove:
 		a.standing.prove(from, msg.Site)
 	case Proven:

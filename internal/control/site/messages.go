@@ -29,7 +29,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
-	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{},
+	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{}, 170: Overtaken{},
 
 	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{},
 

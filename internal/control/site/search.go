@@ -41,6 +41,7 @@ type (
 
 		// Twin, unless it is zero, is the epoch in which the seeker's site has a desktop of the name itself (N6).
 		Twin cluster.Epoch `cbor:",omitempty"`
+		Exit ledger.Exit   `cbor:",omitzero"` // by which that last left the site that is asked
 	}
 
 	// Located answers it. Node, and the token's Standing, are set by the site that owns the desktop.
@@ -68,7 +69,8 @@ type (
 		Grants bool `cbor:",omitempty"`
 
 		// Exit tells the site of a twin when this desktop last left it.
-		Exit ledger.Exit `cbor:",omitzero"`
+		Exit     ledger.Exit `cbor:",omitzero"`
+		Contests bool        `cbor:",omitempty"` // as in ledger.SettleTwin
 	}
 )
 
@@ -114,7 +116,7 @@ func (l Located) denies(q Locate) bool {
 
 func (a *Agent) answer(q Locate) {
 	l := a.locate(q)
-	l.Exit = a.exitFor(q)
+	l.Exit, l.Contests = a.exitFor(q)
 	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
 		q.After = l.Epoch
 		a.node.SendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)
@@ -177,6 +179,7 @@ func (s *search) answered(l Located) {
 	s.informed = s.informed || l.Registrar
 	switch {
 	case l.Epoch < s.latest.Epoch:
+		s.agent.correct(l.Node, l.Sighting, s.latest.Sighting)
 	case l.Node != "":
 		s.end(l, nil)
 	case l.Final && !l.Deleted && l.Site == ledger.Nowhere:

@@ -174,46 +174,6 @@ func TestAnOperatorsWordEndsTheWaitForASilentSiteAfterAPowerCut(t *testing.T) {
 	})
 }
 
-// No review sees the move, as in protocol version 2, and the stale copy takes the higher epoch.
-func TestTwinsFindOutFromTheirMovesWhichIsStale(t *testing.T) {
-	for _, first := range []cluster.Site{"a", "b"} {
-		t.Run("found at "+string(first), func(t *testing.T) {
-			play(t, func(s stage) {
-				s.command("a", ledger.SetPower{Name: s.d.name}) // so that the stale copy does not run
-				s.rest()
-				s.doubtful = true
-				backups := s.backups()
-				s.d.move("b")
-				s.until("it has moved", 2*soon, func() bool { return s.d.record.Site == "b" })
-				s.rest()
-				blind := s.net.listen(func(p packet) bool {
-					if list, ok := p.msg.(site.NameList); ok && len(list.Roll) > 0 {
-						list.Roll = nil
-						s.after(0, func() { s.node(p.from.Node).daemon.send(p.to.name, list) })
-						return true
-					}
-					return false
-				})
-				s.powerCut("a", func(n *node) { n.fs = backups[n] })
-				s.until("the review ends", restWithin, func() bool {
-					return s.node("a/1").serving() && s.record("a/1").Started && s.record("a/1").Epoch > 1 && !s.record("a/1").Held
-				})
-				blind()
-				other := map[cluster.Site]cluster.Node{"a": "b/1", "b": "a/1"}[first]
-				s.command(first, ledger.NoteTwin{Sighting: s.record(other).Sighting()})
-				s.until("one is left", 3*soon, func() bool { return s.record("a/1").Site == "b" && len(s.record("b/1").Twins) == 0 })
-				s.rest()
-				for _, n := range s.site("a") {
-					require.Len(s, n.aside(s.d), 1, n)
-					host, err := s.find(n, s.d.name)
-					require.NoError(s, err)
-					require.EqualValues(s, "b", host.Site())
-				}
-			})
-		})
-	}
-}
-
 func TestAnErasureReachesAStandbyThatWasMadeSinceTheBackup(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		require.NotContains(s, s.node("a/1").daemon.agent.State().Registrars(s.d.name), cluster.Site("c"))
