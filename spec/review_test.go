@@ -4,7 +4,8 @@ package spec
 
 import "testing"
 
-// The claims are C1, that no twin is left once all sites have answered, and C8, that nothing done to a twin reaches another site.
+// The claims are C1, that no twin is left once all sites have answered, C8, that nothing done to a twin reaches another site,
+// and C9, that no token which has ended opens a desktop.
 const review = "review.pml"
 
 func TestAReviewAfterARestartIsSafe(t *testing.T) { holds(t, review, "") }
@@ -16,6 +17,9 @@ func TestEachRuleOfAReviewIsNeeded(t *testing.T) {
 		{"a desktop is not held", "", "8"},
 		{"only the registrars are waited for", "", "8"},
 		{"the present epoch is compared", "FORCED=1", "1"},
+		{"a token opens a held desktop", "", "9"},
+		{"any site's answer lets users in", "", "9"},
+		{"revocations follow the answer", "", "9"},
 	})
 }
 

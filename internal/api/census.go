@@ -18,33 +18,50 @@ func (s *server) ListDesktops(ctx context.Context, q *apiv1.ListDesktopsRequest)
 	if err = cmp.Or(err, checkUser(q.GetUser())); err != nil {
 		return nil, err
 	}
-	desktops, unreachable := s.listDesktopsAs(ctx, sites, q)
-	if len(desktops) == 0 {
+	answer := s.listAs(ctx, sites, q)
+	if len(answer.GetDesktops())+len(answer.GetTokens()) == 0 {
 		err = s.errIfMisspelt(ctx, q.GetUser())
 	}
-	return &apiv1.ListDesktopsResponse{Desktops: desktops, UnreachableSites: unreachable}, err
+	return answer, err
 }
 
 // listDesktops returns a user's desktops, or for an empty name all, sorted by name. Tokens are given out by a user's, so that is checked.
 func (s *server) listDesktops(ctx context.Context, sites []cluster.Site, user string) (desktops []*apiv1.Desktop, unreachable []string) {
-	return s.listDesktopsAs(ctx, sites, &apiv1.ListDesktopsRequest{User: user})
+	answer := s.listAs(ctx, sites, &apiv1.ListDesktopsRequest{User: user})
+	return answer.GetDesktops(), answer.GetUnreachableSites()
 }
 
-func (s *server) listDesktopsAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
-	return census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
-		return s.listOnce(ctx, sites, q)
+// listUser is listDesktops, with the tokens in the sites' records of users.
+func (s *server) listUser(ctx context.Context, sites []cluster.Site, user string) *apiv1.ListDesktopsResponse {
+	return s.listAs(ctx, sites, &apiv1.ListDesktopsRequest{User: user, WithTokens: true})
+}
+
+func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+	all := new(apiv1.ListDesktopsResponse)
+	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
+		round := s.listOnce(ctx, sites, q)
+		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
+		return round.GetDesktops(), round.GetUnreachableSites()
 	})
+	return all
 }
 
 // listOnce joins the sites' lists as they are.
-func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) (desktops []*apiv1.Desktop, unreachable []string) {
-	here := func(ctx context.Context) ([]*apiv1.Desktop, error) { return s.residents(ctx, q) }
-	return list(ctx, s, sites, here, func(ctx context.Context, site cluster.Site) ([]*apiv1.Desktop, error) {
-		q := proto.CloneOf(q)
-		q.Site = string(site)
-		answer, err := listAt(ctx, s, site, peer.ListDesktops, q)
-		return answer.GetDesktops(), err
+func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) (_ []*apiv1.ListDesktopsResponse, err error) {
+		q, answer := proto.CloneOf(q), new(apiv1.ListDesktopsResponse)
+		if q.Site = string(site); site != s.self.Site() {
+			answer, err = listAt(ctx, s, site, peer.ListDesktops, q)
+		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
+			answer.Tokens = s.recordedTokens(q.GetUser())
+		}
+		return []*apiv1.ListDesktopsResponse{answer}, err
 	})
+	all := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
+	for _, answer := range answers {
+		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
+	}
+	return all
 }
 
 // census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch

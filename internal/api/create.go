@@ -49,7 +49,7 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	return atDesktop(ctx, s, peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
 		if q.GetUser() != "" {
 			first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-			if err := s.assignUnlessOvertaken(ctx, first); err != nil {
+			if err := s.assignUnlessOvertaken(ctx, first, false); err != nil {
 				return nil, err
 			}
 		}

@@ -38,8 +38,8 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		switch {
 		case err != nil:
 		case trash.For == 0:
-			waiting, err := s.erase(ctx, q, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
-			return &apiv1.DeleteDesktopResponse{Waiting: waiting}, err
+			erased, err := s.erase(ctx, q, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
+			return &apiv1.DeleteDesktopResponse{Waiting: erased.GetWaiting(), UnreachableSites: erased.GetUnreachableSites()}, err
 		default:
 			trash.Epoch = d.Epoch
 			err = s.change(ctx, q, trash)
@@ -53,11 +53,11 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		} else if v.Deletion == nil {
 			return nil, errorf(connect.CodeAborted, "desktop %s was deleted, and has just been restored", trash.Name)
 		}
-		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion)}, nil
+		return &apiv1.DeleteDesktopResponse{Deletion: describeDeletion(v.Deletion), UnreachableSites: s.awaitHeard(ctx, d)}, nil
 	})
 	if trash.For == 0 && s.erasedSince(ctx, q, err) {
-		waiting, err := s.erasureOf(ctx, trash.Name)
-		return &apiv1.DeleteDesktopResponse{Waiting: waiting}, err
+		erased, err := s.erasureOf(ctx, trash.Name)
+		return &apiv1.DeleteDesktopResponse{Waiting: erased.GetWaiting(), UnreachableSites: erased.GetUnreachableSites()}, err
 	}
 	return answer, err
 }
@@ -69,7 +69,7 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 			err = s.change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
 		}
 		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" && !now.AssignedSinceRestore() { // a repeat changes nothing
-			err = s.assignUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: now.Name, User: now.User, Seen: revisionOf(now)})
+			err = s.assignUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: now.Name, User: now.User, Seen: revisionOf(now)}, true)
 		}
 		d, err := s.describeAfter(q.GetName(), err)
 		return &apiv1.RestoreDesktopResponse{Desktop: d}, err
@@ -82,12 +82,10 @@ func (s *server) EraseDesktop(ctx context.Context, q *apiv1.EraseDesktopRequest)
 		if err != nil {
 			return nil, err
 		}
-		waiting, err := s.erase(ctx, q, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
-		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
+		return s.erase(ctx, q, d, ledger.Erase{Name: d.Name, Epoch: d.Epoch})
 	})
 	if s.erasedSince(ctx, q, err) {
-		waiting, err := s.erasureOf(ctx, q.GetName())
-		return &apiv1.EraseDesktopResponse{Waiting: waiting}, err
+		return s.erasureOf(ctx, q.GetName())
 	}
 	return answer, err
 }
@@ -104,12 +102,14 @@ func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err err
 	return q.GetSeen() != "" && errors.Is(err, site.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
 }
 
-// erasureOf returns the copies of an erased desktop that are left, or nil. A site that does not answer may have some.
-func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.Erasure, error) {
+// erasureOf returns the copies of an erased desktop that are left. A site that does not answer may have some.
+func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.EraseDesktopResponse, error) {
 	all, err := s.ListDeleted(ctx, new(apiv1.ListDeletedRequest))
 	left := &apiv1.Erasure{Desktop: name, Sites: all.GetUnreachableSites()}
+	var unheard []string
 	for _, e := range all.GetWaiting() {
 		if e.GetDesktop() == name {
+			unheard = append(unheard, e.GetUnheardSites()...)
 			left.Site, left.Since = e.GetSite(), e.GetSince()
 			left.Nodes, left.Sites = append(left.Nodes, e.GetNodes()...), append(left.Sites, e.GetSites()...)
 		}
@@ -117,7 +117,7 @@ func (s *server) erasureOf(ctx context.Context, name string) (*apiv1.Erasure, er
 	if left.Sites = slices.Compact(slices.Sorted(slices.Values(left.GetSites()))); len(left.GetNodes())+len(left.GetSites()) == 0 {
 		left = nil
 	}
-	return left, err
+	return &apiv1.EraseDesktopResponse{Waiting: left, UnreachableSites: unheard}, err
 }
 
 // latestRecord returns a resident, deleted or not, with every change that has been made to it here.
@@ -131,26 +131,38 @@ func (s *server) latestRecord(ctx context.Context, name string) (*ledger.Desktop
 
 // erase applies a command that ends a desktop, and returns the copies that are still left after a while.
 // The site goes on telling a registrar that is cut off, and the name is taken until then.
-func (s *server) erase(ctx context.Context, q client.DesktopOrder, d *ledger.Desktop, c ledger.Command) (waiting *apiv1.Erasure, _ error) {
+func (s *server) erase(ctx context.Context, q client.DesktopOrder, d *ledger.Desktop, c ledger.Command) (*apiv1.EraseDesktopResponse, error) {
 	name, id := d.Name, d.Spec.ID
 	if err := s.change(ctx, q, c); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
 	defer cancel()
-	waiting = &apiv1.Erasure{Desktop: name, Site: string(s.self.Site()), Sites: []string{string(s.self.Site())}} // if the daemon is ending
+	waiting := &apiv1.Erasure{Desktop: name, Site: string(s.self.Site()), Sites: []string{string(s.self.Site())}} // if the daemon is ending
 	_ = s.until(ctx, name, func() (done bool, _ error) {
 		s.Site.Do(func() {
 			state := s.Site.Agent.State()
 			if e, ok := state.Erasure(name, id); ok {
-				waiting = describeErasure(state.Site, e)
+				waiting = describeErasure(state, e)
 			} else {
 				waiting, done = nil, len(state.Desktop(name).Tell) == 0
 			}
 		})
 		return done, nil
 	})
-	return waiting, nil
+	return &apiv1.EraseDesktopResponse{Waiting: waiting, UnreachableSites: s.awaitHeard(ctx, d)}, nil
+}
+
+// awaitHeard waits a while for a deletion to outlive this site, and returns the sites that it still waits for.
+func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
+	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
+	defer cancel()
+	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
+	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }
+	for s.Site.Do(look); len(unheard) > 0 && pause(ctx, lookEvery, nil) == nil; {
+		s.Site.Do(look)
+	}
+	return texts(unheard)
 }
 
 // nameKept returns the refusal of a name that a deleted desktop still has, or else nil.
@@ -194,7 +206,7 @@ func (s *server) deleted(ctx context.Context) (*apiv1.ListDeletedResponse, error
 	}
 	return answer, s.read(func(state *ledger.State) {
 		for _, e := range state.ErasuresOf(func(ledger.Erasure) bool { return true }) {
-			answer.Waiting = append(answer.Waiting, describeErasure(state.Site, e))
+			answer.Waiting = append(answer.Waiting, describeErasure(state, e))
 		}
 	})
 }
@@ -206,6 +218,9 @@ func describeDeletion(d *ledger.Deletion) *apiv1.Deletion {
 	return &apiv1.Deletion{Operator: d.By, Deleted: timestamppb.New(d.At), Until: timestamppb.New(d.Ends(time.Now()))}
 }
 
-func describeErasure(site cluster.Site, e ledger.Erasure) *apiv1.Erasure {
-	return &apiv1.Erasure{Desktop: e.Name, Site: string(site), Since: timestamppb.New(e.Since), Nodes: texts(e.Nodes), Sites: texts(e.Sites)}
+func describeErasure(state *ledger.State, e ledger.Erasure) *apiv1.Erasure {
+	return &apiv1.Erasure{
+		Desktop: e.Name, Site: string(state.Site), Since: timestamppb.New(e.Since), Nodes: texts(e.Nodes), Sites: texts(e.Sites),
+		UnheardSites: texts(state.Unheard(e.Name, e.ID)),
+	}
 }

@@ -82,7 +82,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.Pin = &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
 	}
 	for _, t := range v.Tokens {
-		d.Tokens = append(d.Tokens, v.describeToken(t))
+		d.Tokens = append(d.Tokens, describeToken(v.User, t, v.Name))
 	}
 	for _, site := range v.likelySites() {
 		d.LikelySites = append(d.LikelySites, string(site))
@@ -152,9 +152,9 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 	return out
 }
 
-func (v view) describeToken(t ledger.Token) *apiv1.Token {
+func describeToken(user string, t ledger.Token, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
-		Id: t.ID.String(), User: v.User, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: []string{v.Name},
+		Id: t.ID.String(), User: user, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
 		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()),
 	}
 }

@@ -46,6 +46,9 @@ type right struct {
 
 	// uploads means that the request is a stream, of any length.
 	uploads bool
+
+	// opens means that an operator gets into desktops or the cluster by it, or lets others in. See ConfirmRoster.
+	opens bool
 }
 
 // rights holds the exceptions. Any other procedure is for admins alone.
@@ -81,20 +84,23 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceRequestMoveProcedure:      {role: pki.Helpdesk, users: true},
 	apiv1.DriftdeskServiceCancelMoveProcedure:       {role: pki.Helpdesk},
 	apiv1.DriftdeskServicePrepareMoveProcedure:      {role: pki.Helpdesk, users: true},
-	apiv1.DriftdeskServiceListGatewaysProcedure:     {role: pki.Admin, users: true},
+	apiv1.DriftdeskServiceListGatewaysProcedure:     {role: pki.Admin, users: true, opens: true},
 	apiv1.DriftdeskServicePinDesktopProcedure:       {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRevokeTokensProcedure:     {role: pki.Helpdesk},
 	apiv1.DriftdeskServiceRecordRevocationProcedure: {role: pki.Helpdesk},
 
 	apiv1.DriftdeskServiceImportImageProcedure:       {uploads: true},
-	apiv1.DriftdeskServiceOpenDiskProcedure:          {uploads: true},
+	apiv1.DriftdeskServiceOpenDiskProcedure:          {uploads: true, opens: true},
+	apiv1.DriftdeskServiceExportDiskProcedure:        {opens: true},
+	apiv1.DriftdeskServiceAssignDesktopProcedure:     {opens: true},
+	apiv1.DriftdeskServiceIssueTokenProcedure:        {opens: true},
 	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
-	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true},
+	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
 	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true},
 	apiv1.DriftdeskServiceReaddressNodeProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceExpelNodeProcedure:         {anytime: true},
-	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true},
+	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true, opens: true},
 	apiv1.DriftdeskServiceListCredentialsProcedure:   {anytime: true},
 	apiv1.DriftdeskServiceRevokeCredentialsProcedure: {anytime: true},
 }
@@ -132,6 +138,12 @@ func (s *server) guard(next http.Handler) http.Handler {
 					w.Header().Set(client.TryAnotherHeader, "1")
 				}
 			}
+		}
+		if err == nil && c.Role != "" && rights[r.URL.Path].opens {
+			if err = ConfirmRoster(r.Context(), s.Site, s.Members); err != nil {
+				w.Header().Set(client.TryAnotherHeader, "1")
+			}
+			err = cmp.Or(s.unrevoked(c), err)
 		}
 		if err != nil {
 			_ = refusals.Write(w, r, err)

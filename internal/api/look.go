@@ -103,8 +103,8 @@ func (s *server) tokensRevision(ctx context.Context, user string) (*apiv1.GetRev
 	r := revision{at: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
-	desktops, _ := s.listDesktops(ctx, s.sites(), user)
-	for _, t := range tokensOf(desktops) {
+	found := s.listUser(ctx, s.sites(), user)
+	for _, t := range tokensOf(found.GetDesktops(), found.GetTokens()...) {
 		if issued := t.GetIssued().AsTime(); issued.After(r.at) {
 			r.at = issued
 		}

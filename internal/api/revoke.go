@@ -46,21 +46,21 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 		record.TokenIds = []string{q.GetTokenId()}
 	}
 	sites := s.sites()
-	desktops, unreachable, leaseLeft, err := s.recordAt(ctx, sites, record)
+	found, unreachable, err := s.recordAt(ctx, sites, record)
 	if err != nil {
 		return nil, err
 	}
-	inForce := time.Now().Add(leaseLeft)
+	inForce := time.Now().Add(found.GetLeaseLeft().AsDuration())
 	other := func(t *apiv1.Token) bool {
 		if all {
 			return late && t.GetIssued().AsTime().After(given)
 		}
 		return t.GetId() != q.GetTokenId()
 	}
-	tokens := slices.DeleteFunc(tokensOf(desktops), other)
+	tokens := slices.DeleteFunc(tokensOf(found.GetDesktops(), found.GetTokens()...), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
-		later, _ := s.listDesktops(ctx, without(sites, unreachable), q.GetUser())
-		tokens = slices.DeleteFunc(tokensOf(append(desktops, later...)), other)
+		later := s.listUser(ctx, without(sites, unreachable), q.GetUser())
+		tokens = slices.DeleteFunc(tokensOf(slices.Concat(found.GetDesktops(), later.GetDesktops()), slices.Concat(found.GetTokens(), later.GetTokens())...), other)
 	}
 	if all && len(tokens) == 0 {
 		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
@@ -78,7 +78,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	}
 	for again := all || len(unreachable) > 0; again; { // a site that fails only now is owed the news too
 		record.TellSites, record.SweepAge = unreachable, durationpb.New(time.Since(began))
-		_, failed, _, err := s.recordAt(ctx, without(sites, unreachable), record)
+		_, failed, err := s.recordAt(ctx, without(sites, unreachable), record)
 		if err != nil {
 			return nil, err
 		}
@@ -94,15 +94,14 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable}, pause(ctx, time.Until(inForce), nil)
 }
 
-// hasDesktop counts deleted desktops too, whose tokens have ended with them.
+// hasDesktop counts deleted desktops too.
 func (s *server) hasDesktop(ctx context.Context, user string) bool {
-	desktops, _ := s.listOnce(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, NamesOnly: true, WithDeleted: true})
-	return len(desktops) > 0
+	return len(s.listOnce(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, NamesOnly: true, WithDeleted: true}).GetDesktops()) > 0
 }
 
-// recordAt fails only if none of the sites confirms. A node that has not heard may go on for leaseLeft.
+// recordAt joins the sites' answers, and fails only if none confirms.
 func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.RecordRevocationRequest,
-) (desktops []*apiv1.Desktop, unreachable []string, leaseLeft time.Duration, err error) {
+) (all *apiv1.RecordRevocationResponse, unreachable []string, err error) {
 	answers, unreachable := collect(ctx, sites, func(ctx context.Context, site cluster.Site) ([]*apiv1.RecordRevocationResponse, error) {
 		q := proto.CloneOf(q)
 		q.Site = string(site)
@@ -110,12 +109,14 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 		return []*apiv1.RecordRevocationResponse{answer}, err
 	})
 	if len(unreachable) == len(sites) {
-		return nil, nil, 0, unavailable("no site has confirmed the revocation")
+		return nil, nil, unavailable("no site has confirmed the revocation")
 	}
+	all = new(apiv1.RecordRevocationResponse)
 	for _, answer := range answers {
-		desktops, leaseLeft = append(desktops, answer.GetDesktops()...), max(leaseLeft, answer.GetLeaseLeft().AsDuration())
+		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
+		all.LeaseLeft = durationpb.New(max(all.GetLeaseLeft().AsDuration(), answer.GetLeaseLeft().AsDuration()))
 	}
-	return desktops, unreachable, leaseLeft, nil
+	return all, unreachable, nil
 }
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
@@ -143,6 +144,7 @@ func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocation
 		answer.LeaseLeft = durationpb.New(time.Until(leasesEnd))
 	}
 	answer.Desktops, err = s.residents(ctx, &apiv1.ListDesktopsRequest{User: q.GetUser()})
+	answer.Tokens = s.recordedTokens(q.GetUser())
 	return answer, err
 }
 

@@ -108,6 +108,10 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
 			}
 		}
+		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.SyncingNames() > stuckAfter {
+			troubles.add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
+				"(a new token from 'driftdesk token issue' works at once)", d.Name)
+		}
 		if d.InUse() {
 			status.Desktops++
 		}
@@ -152,6 +156,11 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > overdueAfter }) {
 		troubles.add(fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
+	}
+	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > eraseWithin }) {
+		if unheard := state.Unheard(e.Name, e.ID); len(unheard) > 0 {
+			troubles.add("no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
+		}
 	}
 	status.Alarms = append(status.Alarms, troubles.sentences()...)
 }

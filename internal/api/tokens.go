@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -95,27 +96,51 @@ func (s *server) ListTokens(ctx context.Context, q *apiv1.ListTokensRequest) (*a
 	if err := checkUser(q.GetUser()); err != nil {
 		return nil, err
 	}
-	desktops, unreachable := s.listDesktops(ctx, s.sites(), q.GetUser())
-	if len(desktops) == 0 {
+	found := s.listUser(ctx, s.sites(), q.GetUser())
+	if len(found.GetDesktops())+len(found.GetTokens()) == 0 {
 		if err := s.errIfMisspelt(ctx, q.GetUser()); err != nil {
 			return nil, err
 		}
 	}
-	return &apiv1.ListTokensResponse{Tokens: tokensOf(desktops), UnreachableSites: unreachable}, nil
+	return &apiv1.ListTokensResponse{Tokens: tokensOf(found.GetDesktops(), found.GetTokens()...), UnreachableSites: found.GetUnreachableSites()}, nil
 }
 
-// tokensOf merges what desktops list, by user and then oldest first. A token that any of them has as revoked counts as that.
-func tokensOf(desktops []*apiv1.Desktop) (tokens []*apiv1.Token) {
+// recordedTokens returns those in this site's record of a user, or for an empty name of all.
+func (s *server) recordedTokens(user string) (tokens []*apiv1.Token) {
+	var users ledger.Users
+	s.Site.Do(func() {
+		if users = (ledger.Users{user: s.Site.Agent.State().Users[user]}); user == "" {
+			users = maps.Clone(s.Site.Agent.State().Users)
+		}
+	})
+	for user, record := range users {
+		for _, t := range record {
+			tokens = append(tokens, describeToken(user, t))
+		}
+	}
+	return tokens
+}
+
+// tokensOf merges what desktops and users' records list, by user and then oldest first. A token that any of them has as revoked counts as that.
+func tokensOf(desktops []*apiv1.Desktop, recorded ...*apiv1.Token) (tokens []*apiv1.Token) {
 	seen := map[[2]string]*apiv1.Token{}
+	add := func(t *apiv1.Token) *apiv1.Token {
+		key := [2]string{t.GetUser(), t.GetId()}
+		if seen[key] == nil {
+			seen[key], tokens = t, append(tokens, t)
+		}
+		seen[key].State = max(seen[key].GetState(), t.GetState())
+		return seen[key]
+	}
 	for _, d := range desktops {
 		for _, t := range d.GetTokens() {
-			key := [2]string{t.GetUser(), t.GetId()}
-			if first, ok := seen[key]; !ok {
-				seen[key], tokens = t, append(tokens, t)
-			} else if !slices.Contains(first.GetDesktops(), d.GetName()) {
-				first.State, first.Desktops = max(first.GetState(), t.GetState()), append(first.Desktops, d.GetName())
+			if first := add(t); !slices.Contains(first.GetDesktops(), d.GetName()) {
+				first.Desktops = append(first.Desktops, d.GetName())
 			}
 		}
+	}
+	for _, t := range recorded {
+		add(t)
 	}
 	slices.SortStableFunc(tokens, func(a, b *apiv1.Token) int {
 		return cmp.Or(cmp.Compare(a.GetUser(), b.GetUser()), a.GetIssued().AsTime().Compare(b.GetIssued().AsTime()))

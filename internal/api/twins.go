@@ -67,8 +67,7 @@ func (s *server) listAlike(ctx context.Context, q *apiv1.ListDesktopsRequest) []
 	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
 	defer cancel()
 	q.AnyCase, q.NamesOnly = true, true
-	desktops, _ := s.listOnce(ctx, s.sites(), q)
-	return desktops
+	return s.listOnce(ctx, s.sites(), q).GetDesktops()
 }
 
 func each[T any](all []T, name func(T) string) []string {

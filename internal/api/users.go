@@ -28,36 +28,37 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err := errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())); err != nil {
 			return nil, err
 		}
-		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q))
+		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q, false))
 		return &apiv1.AssignDesktopResponse{Desktop: d}, err
 	})
 }
 
-// assign gives a desktop to a user, with the live tokens of those of their desktops that can be reached. The ledger goes on asking for the rest.
-// One that is revoked meanwhile does no harm, since its revocation comes to every site.
-func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest) error {
-	c := ledger.SetUser{Name: q.GetName(), User: q.GetUser()}
+// assign gives a desktop to a user, with their live tokens from the sites that can be reached. The ledger goes on asking the rest.
+// One that is revoked meanwhile does no harm, since its revocation comes to every site. Undeleted is as in ledger.SetUser.
+func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest, undeleted bool) error {
+	c := ledger.SetUser{Name: q.GetName(), User: q.GetUser(), Undeleted: undeleted}
 	if c.User != "" {
-		desktops, silent := s.listDesktops(ctx, s.sites(), c.User)
-		for _, site := range silent {
+		found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: c.User, WithTokens: !undeleted})
+		for _, site := range found.GetUnreachableSites() {
 			c.Unasked = append(c.Unasked, cluster.Site(site))
 		}
-		for _, t := range tokensOf(desktops) {
+		for _, t := range tokensOf(found.GetDesktops(), found.GetTokens()...) {
 			id, err := pki.ParseTokenID(t.GetId())
 			if err != nil {
-				return fmt.Errorf("desktop %s lists a bad token: %w", t.GetDesktops()[0], err)
+				return fmt.Errorf("user %s has a bad token: %w", c.User, err)
 			}
 			if t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE {
 				c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy()})
 			}
 		}
 	}
+	c.Tokens = c.Tokens[max(len(c.Tokens)-ledger.MaxTokens, 0):]
 	return s.change(ctx, q, c)
 }
 
 // assignUnlessOvertaken is assign as the last step of another order, which has done its work even if a later one has chosen another user.
-func (s *server) assignUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest) error {
-	if err := s.assign(ctx, q); !errors.Is(err, ledger.ErrOvertaken) {
+func (s *server) assignUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest, undeleted bool) error {
+	if err := s.assign(ctx, q, undeleted); !errors.Is(err, ledger.ErrOvertaken) {
 		return err
 	}
 	return nil

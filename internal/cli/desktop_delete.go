@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -20,9 +21,11 @@ func newDesktopDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a desktop, and keep its disk for a time",
-		Long: `Stop a desktop, end its tokens and erase its standbys.
+		Long: `Stop a desktop, close it to all tokens and erase its standbys. If its user has left, also run 'user remove'.
 
-Its disk and its name are kept for a time, in which 'desktop restore' brings it back. After that every copy is erased.`,
+Its disk and its name are kept for a time, in which 'desktop restore' brings it back. After that every copy is erased.
+
+If it has standbys and no other site confirms, the command ends with code 4. Its site goes on telling the others.`,
 		Example: `  driftdesk desktop delete alice
   driftdesk desktop delete alice --keep 30d`,
 		Args: takes("NAME"),
@@ -43,7 +46,7 @@ Its disk and its name are kept for a time, in which 'desktop restore' brings it 
 		} else {
 			printErased(cmd.OutOrStdout(), args[0], answer.GetWaiting())
 		}
-		return nil
+		return unconfirmed(answer.GetUnreachableSites())
 	})
 }
 
@@ -53,17 +56,27 @@ func newDesktopEraseCommand() *cobra.Command {
 		Short: "Erase a deleted desktop now, and free its name",
 		Long: `Erase every copy of a deleted desktop now, and free its name. This cannot be undone.
 
-A node that is out of reach erases its copy when it returns. 'desktop deleted' lists it until then.`,
+A node that is out of reach erases its copy when it returns. 'desktop deleted' lists it until then.
+If it has standbys and no other site confirms, the command ends with code 4.`,
 		Example: "  driftdesk desktop erase alice",
 		Args:    takes("NAME"),
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, err := api.EraseDesktop(cmd.Context(), &apiv1.EraseDesktopRequest{Name: args[0]})
-		if err == nil {
-			printErased(cmd.OutOrStdout(), args[0], answer.GetWaiting())
+		if err != nil {
+			return err
 		}
-		return err
+		printErased(cmd.OutOrStdout(), args[0], answer.GetWaiting())
+		return unconfirmed(answer.GetUnreachableSites())
 	})
+}
+
+// unconfirmed is the error of a deletion that only the desktop's own site has.
+func unconfirmed(unreachable []string) error {
+	if missed := incomplete(unreachable); missed != nil {
+		return fmt.Errorf("the order stands, but there was %w: if the desktop's site is lost before that changes, 'desktop recover' can bring it back, so discard it then", missed)
+	}
+	return nil
 }
 
 func printErased(w io.Writer, name string, waiting *apiv1.Erasure) {

@@ -68,6 +68,7 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 		newSiteCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
+		newUserCommand(),
 	)
 	return root
 }

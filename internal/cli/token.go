@@ -109,9 +109,7 @@ code 4, but need not be repeated. 'driftdesk status' shows an alarm until all si
 			return err
 		}
 		err = output(answer, func(w io.Writer) {
-			for _, t := range answer.GetTokens() {
-				show.Line(w, "token %s of %s is revoked", t.GetId(), t.GetUser())
-			}
+			printRevoked(w, answer.GetTokens())
 			if len(answer.GetTokens())+len(answer.GetUnreachableSites()) == 0 {
 				show.Line(w, "%s has no tokens", args[0])
 			}
@@ -121,4 +119,10 @@ code 4, but need not be repeated. 'driftdesk status' shows an alarm until all si
 		}
 		return err
 	})
+}
+
+func printRevoked(w io.Writer, tokens []*apiv1.Token) {
+	for _, t := range tokens {
+		show.Line(w, "token %s of %s is revoked", t.GetId(), t.GetUser())
+	}
 }

@@ -21,7 +21,9 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 		Admit: func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error) {
 			id, host, err := api.Admit(ctx, n.site.At(loop.Low), n.identity, token, desktop)
 			if err == nil && id.IsOperator() {
-				if err = n.checkToken(desktop, id); errors.Is(err, gateway.ErrUnsure) {
+				if api.ConfirmRoster(ctx, n.site.At(loop.Low), n.mail.members) != nil {
+					err = gateway.ErrUndecided
+				} else if err = n.checkToken(desktop, id); errors.Is(err, gateway.ErrUnsure) {
 					err = gateway.ErrUndecided
 				}
 			}

@@ -10,8 +10,8 @@
 
 A lost handover is not taken as proof that the ledger is old. Raising the epoch in question to the handover's would hide a later answer that the desktop has left.
 
-**What is left.** The former user gets in until a site that knows has answered, as with a revoked token. A cluster of one site has nobody to ask.
+That still let the former user in until a site that knew had answered. The site now [fails closed](../restored-access.md).
 
 **Cost.** An `assign` sends a message to up to two more sites, and `status` has an alarm while one of them has not confirmed it. The new user needs a new token after the restore.
 
-**Test.** `TestARestoreDoesNotGiveADesktopBackToItsLastUser` in the simulation, and the three tests of a review in `handover_test.go`. `TestARestoredSiteThatIsCutOffKeepsAFormerUserOut` shows what is left, as an expected failure.
+**Test.** `TestARestoreDoesNotGiveADesktopBackToItsLastUser` in the simulation, and the three tests of a review in `handover_test.go`. `TestARestoredSiteNeverLetsAnEndedTokenIn` covers the time before the answer.

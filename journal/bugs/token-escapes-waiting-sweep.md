@@ -9,6 +9,8 @@ The token was never revoked, so it still opened a desktop that she had been give
 
 **Fix.** It also judges those that it found before the wait, even if another node has finished the sweep meanwhile.
 
-**Cost.** None. If both assignments come before the site hears at all, only the token's date can end it.
+If both assignments came before the site heard at all, the token had left no trace there, and only its date could end it. A script in the simulation confirmed that. The site now keeps it in the [user's record](../user-records.md), which a sweep reads too.
 
-**Test.** `TestASweepEndsATokenThatLeavesItsDesktopWhileItsAgeIsAskedFor`.
+**Cost.** None.
+
+**Test.** `TestASweepEndsATokenThatLeavesItsDesktopWhileItsAgeIsAskedFor` and `TestASweepEndsATokenThatLeftItsDesktopBeforeItsSiteHeard`.

@@ -2206,7 +2206,9 @@ type Erasure struct {
 	// Of that site.
 	Nodes []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Others, which have not yet answered for all their nodes.
-	Sites         []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	Sites []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	// As unreachable_sites in EraseDesktopResponse.
+	UnheardSites  []string `protobuf:"bytes,6,rep,name=unheard_sites,json=unheardSites,proto3" json:"unheard_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,6 +2274,13 @@ func (x *Erasure) GetNodes() []string {
 func (x *Erasure) GetSites() []string {
 	if x != nil {
 		return x.Sites
+	}
+	return nil
+}
+
+func (x *Erasure) GetUnheardSites() []string {
+	if x != nil {
+		return x.UnheardSites
 	}
 	return nil
 }
@@ -7898,7 +7907,9 @@ type ListDesktopsRequest struct {
 	// If set, only the desktop of this name.
 	Name string `protobuf:"bytes,12,opt,name=name,proto3" json:"name,omitempty"`
 	// Matches user and name in any letter case.
-	AnyCase       bool `protobuf:"varint,13,opt,name=any_case,json=anyCase,proto3" json:"any_case,omitempty"`
+	AnyCase bool `protobuf:"varint,13,opt,name=any_case,json=anyCase,proto3" json:"any_case,omitempty"`
+	// Adds the tokens in the sites' records of the user, or of all users.
+	WithTokens    bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7975,12 +7986,21 @@ func (x *ListDesktopsRequest) GetAnyCase() bool {
 	return false
 }
 
+func (x *ListDesktopsRequest) GetWithTokens() bool {
+	if x != nil {
+		return x.WithTokens
+	}
+	return false
+}
+
 type ListDesktopsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether or not a desktop lists them, and without their desktops. ListTokens has both.
+	Tokens        []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -8023,6 +8043,13 @@ func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
 func (x *ListDesktopsResponse) GetUnreachableSites() []string {
 	if x != nil {
 		return x.UnreachableSites
+	}
+	return nil
+}
+
+func (x *ListDesktopsResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -8533,9 +8560,11 @@ type DeleteDesktopResponse struct {
 	// Unset if it was erased at once.
 	Deletion *Deletion `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// As in EraseDesktopResponse, if it was.
-	Waiting       *Erasure `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waiting *Erasure `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// As in EraseDesktopResponse.
+	UnreachableSites []string `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteDesktopResponse) Reset() {
@@ -8578,6 +8607,13 @@ func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
 func (x *DeleteDesktopResponse) GetWaiting() *Erasure {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *DeleteDesktopResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
 	}
 	return nil
 }
@@ -8733,9 +8769,11 @@ func (x *EraseDesktopRequest) GetSeen() string {
 type EraseDesktopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The copies that were still left after a few seconds, if any. They go as soon as their nodes can be reached.
-	Waiting       *Erasure `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waiting *Erasure `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// If any, no other site has confirmed the order, so that losing the desktop's site would undo it. One of these must.
+	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EraseDesktopResponse) Reset() {
@@ -8771,6 +8809,13 @@ func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *EraseDesktopResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
 	}
 	return nil
 }
@@ -11834,7 +11879,9 @@ type RecordRevocationResponse struct {
 	// The user's, at that site.
 	Desktops []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	// How long a node of the site that has not confirmed the revocation may still honour the tokens.
-	LeaseLeft     *durationpb.Duration `protobuf:"bytes,2,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`
+	LeaseLeft *durationpb.Duration `protobuf:"bytes,2,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`
+	// Those in the site's record of the user.
+	Tokens        []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11879,6 +11926,13 @@ func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
 func (x *RecordRevocationResponse) GetLeaseLeft() *durationpb.Duration {
 	if x != nil {
 		return x.LeaseLeft
+	}
+	return nil
+}
+
+func (x *RecordRevocationResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -13832,13 +13886,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x95\x01\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xba\x01\n" +
 	"\aErasure\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12\x14\n" +
-	"\x05sites\x18\x05 \x03(\tR\x05sites\"k\n" +
+	"\x05sites\x18\x05 \x03(\tR\x05sites\x12#\n" +
+	"\runheard_sites\x18\x06 \x03(\tR\funheardSites\"k\n" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
@@ -14336,7 +14391,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"`\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xae\x01\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xcf\x01\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -14345,10 +14400,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	" \x01(\bR\tnamesOnly\x12!\n" +
 	"\fwith_deleted\x18\v \x01(\bR\vwithDeleted\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
-	"\bany_case\x18\r \x01(\bR\aanyCase\"v\n" +
+	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
+	"\vwith_tokens\x18\x0e \x01(\bR\n" +
+	"withTokens\"\xa3\x01\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"J\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +
@@ -14379,10 +14437,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x14DeleteDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04keep\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"|\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\xa9\x01\n" +
 	"\x15DeleteDesktopResponse\x122\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12/\n" +
-	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\"?\n" +
+	"\awaiting\x18\x02 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"?\n" +
 	"\x15RestoreDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"I\n" +
@@ -14390,9 +14449,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
 	"\x13EraseDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"t\n" +
 	"\x14EraseDesktopResponse\x12/\n" +
-	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\"(\n" +
+	"\awaiting\x18\x01 \x01(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"(\n" +
 	"\x12ListDeletedRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\xa6\x01\n" +
 	"\x13ListDeletedResponse\x121\n" +
@@ -14618,11 +14678,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"tell_sites\x18\x05 \x03(\tR\ttellSites\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\x06R\x05sweep\x126\n" +
-	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\"\x87\x01\n" +
+	"\tsweep_age\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsweepAge\"\xb4\x01\n" +
 	"\x18RecordRevocationResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x128\n" +
 	"\n" +
-	"lease_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tleaseLeft\")\n" +
+	"lease_left\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tleaseLeft\x12+\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\")\n" +
 	"\x13ListGatewaysRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
 	"\x14ListGatewaysResponse\x121\n" +
@@ -15212,203 +15273,205 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	27,  // 132: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
 	28,  // 133: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 134: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	28,  // 135: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 136: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 137: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 138: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 139: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 140: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 141: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 142: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 143: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 144: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 145: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 146: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	202, // 147: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	202, // 148: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	197, // 149: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	198, // 150: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 151: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 152: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 153: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	202, // 154: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	202, // 155: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	202, // 156: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	201, // 157: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	146, // 158: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	146, // 159: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	201, // 160: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 161: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 162: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 163: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 164: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 165: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	201, // 166: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	202, // 167: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 168: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	202, // 169: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	171, // 170: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	174, // 171: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	175, // 172: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	201, // 173: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	175, // 174: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	174, // 175: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	174, // 176: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 177: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	200, // 178: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	185, // 179: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	174, // 180: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	185, // 181: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 182: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	66,  // 183: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	199, // 184: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	174, // 185: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 186: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	78,  // 187: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	126, // 188: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	76,  // 189: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 190: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 191: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 192: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 193: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 194: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 195: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	63,  // 196: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	67,  // 197: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	72,  // 198: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	80,  // 199: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	82,  // 200: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	84,  // 201: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	99,  // 202: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	86,  // 203: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	88,  // 204: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	95,  // 205: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	90,  // 206: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	92,  // 207: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	97,  // 208: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	101, // 209: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 210: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	105, // 211: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	107, // 212: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	109, // 213: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	111, // 214: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	113, // 215: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	115, // 216: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	117, // 217: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	119, // 218: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	121, // 219: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	128, // 220: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	130, // 221: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	132, // 222: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	134, // 223: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	136, // 224: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	138, // 225: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	140, // 226: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	142, // 227: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	144, // 228: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	147, // 229: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	149, // 230: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	151, // 231: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	153, // 232: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	155, // 233: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	157, // 234: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	159, // 235: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	161, // 236: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	163, // 237: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	165, // 238: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	167, // 239: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	169, // 240: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 241: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 242: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 243: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 244: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 245: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 246: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 247: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 248: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	172, // 249: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	186, // 250: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	176, // 251: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	183, // 252: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	178, // 253: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	180, // 254: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	188, // 255: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 256: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 257: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	127, // 258: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 259: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 260: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 261: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 262: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 263: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 264: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 265: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 266: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 267: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 268: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 269: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 270: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	85,  // 271: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	100, // 272: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	87,  // 273: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	89,  // 274: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	96,  // 275: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	91,  // 276: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	93,  // 277: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	98,  // 278: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	102, // 279: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 280: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	106, // 281: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	108, // 282: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	110, // 283: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	112, // 284: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	114, // 285: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	116, // 286: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	118, // 287: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	120, // 288: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	122, // 289: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	129, // 290: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	131, // 291: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	133, // 292: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	135, // 293: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	137, // 294: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	139, // 295: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	141, // 296: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	143, // 297: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	145, // 298: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	148, // 299: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	150, // 300: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	152, // 301: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	154, // 302: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	156, // 303: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	158, // 304: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	160, // 305: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	162, // 306: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	164, // 307: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	166, // 308: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	168, // 309: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	170, // 310: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 311: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 312: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 313: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 314: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 315: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 316: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 317: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 318: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	173, // 319: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	187, // 320: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	177, // 321: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	184, // 322: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	179, // 323: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	181, // 324: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	189, // 325: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	60,  // 326: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	257, // [257:327] is the sub-list for method output_type
-	187, // [187:257] is the sub-list for method input_type
-	187, // [187:187] is the sub-list for extension type_name
-	187, // [187:187] is the sub-list for extension extendee
-	0,   // [0:187] is the sub-list for field type_name
+	32,  // 135: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	28,  // 136: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 137: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 138: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 139: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 140: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 141: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 142: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 143: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 144: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 145: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 146: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 147: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	202, // 148: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	202, // 149: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	197, // 150: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	198, // 151: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 152: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 153: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 154: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	202, // 155: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	202, // 156: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	202, // 157: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	201, // 158: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	146, // 159: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	146, // 160: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	201, // 161: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 162: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 163: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 164: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 165: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 166: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	201, // 167: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	202, // 168: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 169: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	202, // 170: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	32,  // 171: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	171, // 172: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	174, // 173: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	175, // 174: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	201, // 175: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	175, // 176: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	174, // 177: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	174, // 178: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 179: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	200, // 180: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	185, // 181: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	174, // 182: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	185, // 183: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 184: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	66,  // 185: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	199, // 186: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	174, // 187: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 188: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	78,  // 189: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	126, // 190: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	76,  // 191: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 192: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 193: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 194: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 195: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 196: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 197: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	63,  // 198: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	67,  // 199: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	72,  // 200: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	80,  // 201: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	82,  // 202: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	84,  // 203: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 204: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 205: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 206: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 207: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 208: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 209: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 210: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 211: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 212: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	105, // 213: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	107, // 214: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	109, // 215: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	111, // 216: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	113, // 217: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	115, // 218: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	117, // 219: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	119, // 220: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	121, // 221: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	128, // 222: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	130, // 223: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	132, // 224: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	134, // 225: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	136, // 226: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	138, // 227: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	140, // 228: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	142, // 229: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	144, // 230: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	147, // 231: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	149, // 232: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	151, // 233: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	153, // 234: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	155, // 235: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	157, // 236: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	159, // 237: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	161, // 238: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	163, // 239: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	165, // 240: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	167, // 241: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	169, // 242: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 243: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 244: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 245: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 246: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 247: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 248: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 249: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 250: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	172, // 251: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	186, // 252: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	176, // 253: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	183, // 254: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	178, // 255: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	180, // 256: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	188, // 257: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 258: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 259: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	127, // 260: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 261: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 262: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 263: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 264: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 265: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 266: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 267: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 268: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 269: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 270: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 271: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 272: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 273: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 274: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 275: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 276: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 277: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 278: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 279: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 280: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	102, // 281: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 282: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	106, // 283: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	108, // 284: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	110, // 285: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	112, // 286: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	114, // 287: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	116, // 288: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	118, // 289: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	120, // 290: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	122, // 291: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	129, // 292: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	131, // 293: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	133, // 294: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	135, // 295: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	137, // 296: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	139, // 297: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	141, // 298: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	143, // 299: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	145, // 300: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	148, // 301: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	150, // 302: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	152, // 303: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	154, // 304: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	156, // 305: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	158, // 306: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	160, // 307: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	162, // 308: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	164, // 309: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	166, // 310: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	168, // 311: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	170, // 312: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 313: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 314: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 315: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 316: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 317: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 318: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 319: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 320: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	173, // 321: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	187, // 322: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	177, // 323: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	184, // 324: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	179, // 325: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	181, // 326: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	189, // 327: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	60,  // 328: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	259, // [259:329] is the sub-list for method output_type
+	189, // [189:259] is the sub-list for method input_type
+	189, // [189:189] is the sub-list for extension type_name
+	189, // [189:189] is the sub-list for extension extendee
+	0,   // [0:189] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

@@ -1,10 +1,11 @@
-// Package access decides whose tokens a node still honours, and carries tokens, revocations and sweeps between sites.
+// Package access decides whose tokens a node still honours, and carries tokens, users' records, revocations and sweeps between sites.
 // The ledger lists them. This package adds what a ledger cannot hold: how old they are by the node's own clock.
 package access
 
 import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
@@ -16,22 +17,33 @@ type Port interface {
 	Lease() clock.Time
 }
 
+// Config says what else a Guard works with.
+type Config struct {
+	Outbox *outbox.Outbox
+
+	// AgesPath is a file on FS, which is in memory and outlives the daemon.
+	FS       vfs.FS
+	AgesPath string
+}
+
 // A Guard is a node's part in access. Its methods are called on the loop.
 type Guard struct {
-	node   *port.Node
-	port   Port
-	outbox *outbox.Outbox
+	node *port.Node
+	port Port
+	cfg  Config
 
 	tokenAges  tokenAges
 	strangers  map[visit]finding
 	inheriting map[string]bool // desktops for which another site's tokens are on their way into the ledger
 
-	repeated map[cluster.Site]clock.Time // until when each site is not owed all revocations once more
+	repeated map[cluster.Site]clock.Time // until when each site is not taken to begin another name sync
 }
 
-// New returns a guard that knows no ages yet.
-func New(node *port.Node, p Port, out *outbox.Outbox) *Guard {
-	return &Guard{node: node, port: p, outbox: out, tokenAges: newAges(), strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
+// New returns a guard that knows the ages that the last daemon of this incarnation did.
+func New(node *port.Node, p Port, cfg Config) *Guard {
+	g := &Guard{node: node, port: p, cfg: cfg, tokenAges: newAges(), strangers: map[visit]finding{}, inheriting: map[string]bool{}, repeated: map[cluster.Site]clock.Time{}}
+	g.loadAges()
+	return g
 }
 
 // Start is called once, when the daemon has joined its site.
@@ -40,14 +52,17 @@ func (g *Guard) Start() { g.recallAges() }
 // FollowDesktop is called with each record that has changed.
 func (g *Guard) FollowDesktop(d *ledger.Desktop) {
 	g.followAges(d)
-	g.outbox.Post("tokens of "+d.Name, func() []outbox.Letter { return g.askForTokens(d.Name) })
+	g.cfg.Outbox.Post("tokens of "+d.Name, func() []outbox.Letter { return g.askForTokens(d.Name) })
 }
 
 // Follow is called after each change to the ledger, once FollowDesktop has been for each record that changed.
 func (g *Guard) Follow() {
 	g.noteAges()
 	if len(g.node.State().Revoked.Owed) > 0 {
-		g.outbox.PostSoon("revocations", g.revocationLetters)
+		g.cfg.Outbox.PostSoon("revocations", g.revocationLetters)
+	}
+	if len(g.node.State().OwedUsers) > 0 {
+		g.cfg.Outbox.PostSoon("users", g.userLetters)
 	}
 }
 
@@ -62,6 +77,10 @@ func (g *Guard) Receive(from cluster.Node, msg any) {
 		g.askedForTokens(from, msg)
 	case TokenList:
 		g.tokensCame(from, msg)
+	case UserNews:
+		g.usersCame(from, msg)
+	case UsersHeard:
+		g.usersHeard(from, msg)
 	case AskAges:
 		g.askedForAges(from, msg)
 	case Ages:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -114,12 +115,14 @@ func (g *Guard) agesCame(msg Ages) {
 	if !waiting {
 		return
 	}
+	learnt := map[pki.TokenID]clock.Time{}
 	for id, age := range msg.AtMost {
 		after := asked.Add(-atMost(age))
 		if before, known := g.tokenAges.issuedAfter[id]; !known || before < after {
-			g.tokenAges.issuedAfter[id] = after
+			learnt[id] = after
 		}
 	}
+	g.setAges(learnt)
 }
 
 // atMost is the counterpart of atLeast.

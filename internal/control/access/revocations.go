@@ -35,20 +35,6 @@ func (g *Guard) revocationLetters() (letters []outbox.Letter) {
 	return letters
 }
 
-// RepeatRevocations owes a site all revocations again as it begins a name sync. It may be new, have lost
-// entries, or be about to recover a desktop whose tokens a lost site had no time to tell it of.
-func (g *Guard) RepeatRevocations(site cluster.Site) {
-	if !g.node.Current() || g.node.Now() < g.repeated[site] {
-		return
-	}
-	if all := g.node.State().Revoked.All(); len(all) > 0 {
-		g.repeated[site] = g.node.Now().Add(announceRepeat)
-		for some := range slices.Chunk(all, maxRevocations) {
-			g.node.Propose(ledger.Revoke{Revocations: some, Tell: []cluster.Site{site}}, nil)
-		}
-	}
-}
-
 func (g *Guard) revoked(from cluster.Node, msg Revoked) {
 	g.hearRevocations(from, msg, g.node.Now(), nil)
 }

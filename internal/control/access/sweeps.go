@@ -1,7 +1,6 @@
 package access
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -12,9 +11,9 @@ import (
 )
 
 // tokenAges orders tokens and sweeps as leases are judged: by how much time has passed on each node, and never by the date.
-// They last while any daemon that knows them does. Without them a sweep may end a token that it could have spared, but never the reverse.
+// They last until every node that knows them has rebooted. Without them a sweep may end a token that it could have spared, but never the reverse.
 type tokenAges struct {
-	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this daemon saw its site issue, or has asked about
+	issuedAfter map[pki.TokenID]clock.Time // of the tokens that this node saw its site issue, or has asked about
 	askedAt     map[uint64]clock.Time      // of the open questions about ages, by nonce
 	owedSince   map[uint64]clock.Time      // of the sweeps that its site owes, by ID
 	pruneAt     int                        // the size of issuedAfter
@@ -34,13 +33,9 @@ func (g *Guard) freshness() clock.Time { return g.port.Lease().Add(-consensus.Le
 func (g *Guard) noteAges() {
 	ages := &g.tokenAges
 	for _, id := range g.node.State().JustIssued() {
-		if _, known := ages.issuedAfter[id]; !known && g.port.Lease() != 0 {
-			ages.issuedAfter[id] = g.freshness()
+		if g.lacksAge(id) && g.port.Lease() != 0 {
+			g.setAges(map[pki.TokenID]clock.Time{id: g.freshness()})
 		}
-	}
-	if len(ages.issuedAfter) > ages.pruneAt {
-		maps.DeleteFunc(ages.issuedAfter, func(id pki.TokenID, _ clock.Time) bool { return id.Expired(g.node.Loop.Wall()) })
-		ages.pruneAt = 2 * len(ages.issuedAfter)
 	}
 	if len(g.node.State().Revoked.Owed) == 0 {
 		clear(ages.owedSince)

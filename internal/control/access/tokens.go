@@ -18,6 +18,7 @@ type (
 	AskTokens struct {
 		Name, User string
 		Epoch      cluster.Epoch
+		Undeleted  bool `cbor:",omitempty"` // leaves the user's record out
 	}
 
 	// TokenList answers it.
@@ -65,15 +66,20 @@ func (g *Guard) CheckToken(name string, id pki.TokenID) error {
 func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
 	d := g.node.State().Desktop(name)
 	for _, site := range g.node.State().ToAsk(d) {
-		q := AskTokens{name, d.User, d.Epoch}
+		q := AskTokens{name, d.User, d.Epoch, d.Undeleted}
 		letters = append(letters, outbox.Letter{To: site, About: q, Message: q})
 	}
 	return letters
 }
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
+	state := g.node.State()
+	record := state.Users[q.User]
+	if q.Undeleted {
+		record = nil
+	}
 	if g.node.Current() {
-		g.node.Send(from, TokenList{q, g.node.State().TokensOf(q.User, g.node.Loop.Wall())})
+		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall(), record...)})
 	}
 }
 

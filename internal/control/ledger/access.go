@@ -16,7 +16,7 @@ const MaxTokens = 8
 // The reasons for which a command about a user's token is refused.
 var (
 	ErrStranger      = errors.New("the token no longer opens this desktop")
-	ErrUndecided     = errors.New("the desktop may have been given the token in an entry that this node lacks")
+	ErrUndecided     = errors.New("the token may have been issued or ended in an entry that this node lacks")
 	ErrOtherUser     = errors.New("belongs to another user")
 	ErrTooManyTokens = fmt.Errorf("already has %d live tokens: revoke one first", MaxTokens)
 )
@@ -29,6 +29,9 @@ type Access struct {
 
 	// Unasked are the sites that have yet to say which tokens User has there. The slice is replaced, never changed.
 	Unasked []cluster.Site `cbor:",omitempty"`
+
+	// Undeleted means that those sites are asked only for tokens that open a desktop, as in SetUser.
+	Undeleted bool `cbor:",omitempty"`
 
 	// What the user may still ask for, with all their tokens together.
 	MoveAllowance, HintAllowance Allowance `cbor:",omitzero"`
@@ -87,7 +90,7 @@ func (s *State) CheckToken(self cluster.Node, name string, id pki.TokenID, now t
 	switch standing := access.Standing(id); {
 	case s.Revoked.Tokens[id] || standing == Banned:
 		return pki.ErrRevoked
-	case hosted && d.Undecided(id):
+	case hosted && (d.Undecided(id) || s.Suspends(d, id)):
 		return ErrUndecided
 	case standing == Stranger && hosted:
 		return ErrStranger
@@ -111,6 +114,10 @@ type SetUser struct {
 	Tokens     []Token // that the user already has; those for which there is no room are left out
 
 	Unasked []cluster.Site `cbor:",omitempty"` // the sites that did not answer, and may know of more
+
+	// Undeleted means that the desktop has just been restored, which gives it only the tokens that open another.
+	// It may be a leaver's, restored for its files.
+	Undeleted bool `cbor:",omitempty"`
 }
 
 func (c SetUser) apply(t *txn) error {
@@ -121,6 +128,7 @@ func (c SetUser) apply(t *txn) error {
 		}
 		if t.Guarded() {
 			d.Unasked, d.UserUnproven = c.Unasked, 0
+			d.Undeleted = c.Undeleted && len(c.Unasked) > 0 && t.Version >= Version4
 		}
 		t.listAll(d, c.Tokens)
 		return nil
@@ -169,16 +177,20 @@ func (s *State) ToAsk(d *Desktop) []cluster.Site {
 	return slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return s.LostSites[site] })
 }
 
-// TokensOf returns the newest live tokens of a user's desktops at this site, as many as a desktop can list.
-func (s *State) TokensOf(user string, now time.Time) []Token {
+// TokensOf returns the newest live tokens of a user's desktops at this site, and of any record, as many as a desktop can list.
+func (s *State) TokensOf(user string, now time.Time, record ...Token) []Token {
 	var all Access
-	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
-		for _, token := range s.Desktop(name).Tokens {
+	add := func(tokens []Token) {
+		for _, token := range tokens {
 			if token.Live(now) && all.Standing(token.ID) == Stranger {
 				all.Tokens = append(all.Tokens, token)
 			}
 		}
 	}
+	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
+		add(s.Desktop(name).Tokens)
+	}
+	add(record)
 	slices.SortStableFunc(all.Tokens, func(a, b Token) int { return a.Issued.Compare(b.Issued) })
 	return all.Tokens[max(0, len(all.Tokens)-MaxTokens):]
 }
@@ -208,6 +220,8 @@ func (c AddToken) apply(t *txn) error {
 		}
 		if isNew {
 			t.justIssued = append(t.justIssued, c.ID)
+			t.noteReissue(c.ID)
+			t.register(c.User, []Token{token})
 		}
 		return nil
 	})

@@ -83,7 +83,7 @@ func (c Accept) apply(t *txn) error {
 			a.History.Resumptions, a.History.Twins = nil, nil
 		}
 		if t.Version < Version4 {
-			a.History.Booted = 0
+			a.History.Booted, a.History.Undeleted = 0, false
 		}
 		if t.Version < Version4 {
 			a.History.Lineage = nil

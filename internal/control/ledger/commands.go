@@ -20,6 +20,6 @@ var commands = wire.NewUnion(map[byte]any{
 	130: Adopt{}, 131: Recover{}, 132: Reregister{}, 133: LoseSilentNode{}, 134: LoseSilentSite{}, 135: EndDoubt{}, 136: Permit{},
 	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
 	170: Trace{}, 171: Outrank{},
-	180: OweMismatch{}, 181: MismatchDelivered{},
+	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{},
 	195: SetDetours{},
 })

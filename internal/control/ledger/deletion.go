@@ -102,6 +102,19 @@ func (c Trash) apply(t *txn) error {
 
 const reasonDeleted = "the desktop was deleted"
 
+// Unheard returns the sites of which one must confirm a desktop's deletion or erasure before that outlives this site (R7).
+// There are none once one of the name's registrars has, or no other site has a copy to recover.
+func (s *State) Unheard(name, id string) []cluster.Site {
+	d := s.Desktop(name)
+	e, _ := s.Erasure(name, id)
+	others := slices.DeleteFunc(s.Registrars(name), func(site cluster.Site) bool { return site == s.Site })
+	heard := slices.ContainsFunc(others, func(site cluster.Site) bool { return !slices.Contains(d.Tell, site) })
+	if d.Spec.ID != id || heard || len(e.Sites) == 0 && !d.Held { // a held one may have copies that the ledger has lost track of
+		return nil
+	}
+	return others
+}
+
 // Undelete restores a deleted desktop, which stays stopped. It does nothing to any other.
 type Undelete struct {
 	Name  string

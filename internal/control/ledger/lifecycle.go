@@ -76,7 +76,9 @@ type Grant struct {
 	Epoch    cluster.Epoch
 	By       cluster.Site
 
-	HandedOver Revocation `cbor:",omitzero"` // the latest that the registrar knows of, for a recovery
+	// The latest handover and deletion that the registrar knows of, for a recovery.
+	HandedOver Revocation    `cbor:",omitzero"`
+	Trashed    cluster.Epoch `cbor:",omitempty"`
 }
 
 func (c Grant) apply(t *txn) error {

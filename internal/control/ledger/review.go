@@ -220,7 +220,7 @@ func (s *State) Concerns(by cluster.Site, seen Sighting) bool {
 
 func (t *txn) weighAll(c Enrol) (err error) {
 	for _, seen := range c.Roll {
-		if !t.weigh(c.Site, seen) || t.forgotHandover(seen) && !t.recallHandover(seen.HandedOver) {
+		if t.recallDeletion(seen); !t.weigh(c.Site, seen) || t.forgotHandover(seen) && !t.recallHandover(seen.HandedOver) {
 			err = fmt.Errorf("desktop %s is %w", seen.Name, ErrBusy)
 		} else if t.forgotStandby(c.Site, seen) {
 			t.recallStandby(c.Site, seen.Name)

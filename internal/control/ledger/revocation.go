@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -91,6 +92,7 @@ func (c Revoke) apply(t *txn) error {
 	t.editAll(func(d *Desktop) bool {
 		return slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && known.ends(d.User, token) })
 	}, func(d *Desktop) { known.enforce(&d.Access) })
+	t.enforceOnUsers()
 	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(t.now) })
 	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(t.now) })
 	t.forgetSweeps()
@@ -107,7 +109,17 @@ func (t *txn) owe(r Revocation, sites []cluster.Site) {
 
 func compareTokens(a, b pki.TokenID) int { return slices.Compare(a[:], b[:]) }
 
-// All returns the revocations that are in force, in an order that depends on nothing else.
+// Compare orders the revocations of tokens, and after them those of users.
+func (r Revocation) Compare(other Revocation) int {
+	return cmp.Or(cmp.Compare(r.User, other.User), compareTokens(r.Token, other.Token))
+}
+
+// Has reports whether the revocation of a token or a user would change nothing.
+func (r Revocations) Has(one Revocation) bool {
+	return r.Tokens[one.Token] || one.User != "" && !one.Before.After(r.Users[one.User])
+}
+
+// All returns the revocations that are in force, in order.
 func (r Revocations) All() (all []Revocation) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.Tokens), compareTokens) {
 		all = append(all, Revocation{Token: id})

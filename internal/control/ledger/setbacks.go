@@ -77,10 +77,12 @@ func (d *Desktop) WritableBy(nodes []cluster.Node) bool {
 func (t *txn) grantRecovery(c Grant) error {
 	was := t.Desktop(c.Name)
 	err := t.edit(c.Name, func(d *Desktop) error {
-		t.hear(d, c.HandedOver)
+		if t.hear(d, c.HandedOver); t.Version >= Version4 {
+			d.Trashed = max(d.Trashed, c.Trashed)
+		}
 		return t.recover(d, c.Epoch)
 	})
-	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && was.Recovery.Checkpoint.Epoch < was.Trashed {
+	if err == nil && t.Guarded() && t.Desktop(c.Name).Presence == Resident && was.Recovery.Checkpoint.Epoch < t.Desktop(c.Name).Trashed {
 		return Trash{Name: c.Name, For: max(was.Recovery.KeepFor, leastKeep)}.apply(t)
 	}
 	return err

@@ -118,6 +118,15 @@ func TestARecoveryEndsTheOpenDiskOfADesktopThatHasGoneBackBefore(t *testing.T) {
 	require.True(t, f.grantBob().Discontinued(&Seen{Revision: owner.Desktop("bob").Revision()}))
 }
 
+// The registrar was silent when the operator decided, and is the only site that had heard.
+func TestARegistrarsGrantBringsTheNewsOfADeletion(t *testing.T) {
+	f := withOrphan(t)
+	f.claimBob(lostBob)
+	f.do(Grant{Name: "bob", ID: "bob0", Epoch: 2 * epochLead, Trashed: lostBob.Epoch + 1})
+	require.NotNil(t, f.Desktop("bob").Deletion)
+	require.Empty(t, f.Desktop("bob").Tokens)
+}
+
 func TestADesktopFromASiteThatMissedASweepHasNoLiveToken(t *testing.T) {
 	sweepOf := func(user string, tell ...cluster.Site) Command {
 		return Revoke{Revocations: []Revocation{{Sweep: Sweep{ID: 1, User: user}}}, Tell: tell}

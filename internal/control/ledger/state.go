@@ -51,6 +51,10 @@ type State struct {
 	Directory Directory
 	Events    Events `cbor:"-"`
 
+	Users     Users                              `cbor:",omitempty"`
+	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
+	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review
+
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`
 	OwedPauses map[cluster.Site]Pause `cbor:",omitempty"` // what this site must go on telling others until they confirm

@@ -53,9 +53,10 @@ func (a *Access) exposed(sweep Sweep) (ids []pki.TokenID) {
 	return ids
 }
 
-// Sweepable returns the tokens that a sweep may end, on desktops that are here, are arriving or have left.
+// Sweepable returns the tokens that a sweep may end: in the user's record, and on desktops that are here, are arriving or have left.
 func (s *State) Sweepable(sweep Sweep) (ids []pki.TokenID) {
 	user := sweep.User
+	ids = (&Access{Tokens: s.Users[user]}).exposed(sweep)
 	for _, d := range s.Desktops {
 		if d.User == user {
 			ids = append(ids, d.exposed(sweep)...)
@@ -97,6 +98,7 @@ func (t *txn) forgiveDebts(lost cluster.Site) {
 		}
 	}
 	delete(t.Revoked.Owed, lost)
+	t.forgiveUsers(lost)
 }
 
 func (t *txn) noteUnswept(lost cluster.Site, sweep Sweep) {

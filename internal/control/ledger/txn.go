@@ -31,6 +31,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 		return err
 	}
 	t.followTokens(old, d)
+	t.registerDropped(old, d)
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
 	t.divert(d)

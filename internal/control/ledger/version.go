@@ -65,6 +65,7 @@ func (t *txn) raise(founding bool) {
 		t.branch()
 		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && t.Version >= Version4 }, t.root)
 	}
+	t.registerAll()
 	if used || !founding {
 		t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
 	}

@@ -175,7 +175,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.refresh)
-	a.guard, a.chimes = access.New(a.node, guardPort{a}, a.outbox), chimes{}
+	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,

@@ -62,7 +62,7 @@ func (a *Agent) dispatchDirectory(from cluster.Node, msg any) {
 	case ListNames:
 		a.nameSync.asked(from, msg)
 		if msg.After == "" && msg.View == a.ledger.Directory.View {
-			a.guard.RepeatRevocations(from.Site())
+			a.guard.Syncing(from.Site(), msg.Recall.Asks)
 		}
 	case NameList:
 		a.nameSync.answered(from, msg)
@@ -80,7 +80,7 @@ func (a *Agent) noticed(from cluster.Node, n Notice) {
 	case a.ledger.Knows(n.Name, n.Epoch):
 		confirm(nil)
 	case n.Site == a.site() && !n.Deleted:
-		port.ProposeOnce(a.node, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver}, confirm)
+		port.ProposeOnce(a.node, ledger.Grant{Name: n.Name, ID: n.ID, Epoch: n.Epoch, By: from.Site(), HandedOver: n.HandedOver, Trashed: n.Trashed}, confirm)
 	default:
 		port.ProposeOnce(a.node, ledger.Learn(n), confirm)
 	}

@@ -31,7 +31,7 @@ var Messages = wire.NewUnion(map[byte]any{
 	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
 	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{}, 170: Overtaken{},
 
-	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{},
+	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{}, 180: access.UserNews{}, 181: access.UsersHeard{},
 
 	70: Paused{}, 71: PausedHeard{},
 

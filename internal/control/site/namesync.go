@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 )
@@ -25,12 +26,16 @@ type (
 
 		// Review, unless it is zero, asks for all names, for that round of a review (N4).
 		Review uint64 `cbor:",omitempty"`
+
+		// Recall asks for revocations too. A node of protocol version 3 sets none, and answers with none.
+		Recall access.Recall `cbor:",omitzero"`
 	}
 
 	// NameList answers it. A roll of fewer than maxRoll is the last.
 	NameList struct {
 		ListNames
-		Roll []ledger.Sighting
+		Roll        []ledger.Sighting
+		Revocations []ledger.Revocation `cbor:",omitempty"`
 	}
 )
 
@@ -45,7 +50,8 @@ type nameSync struct {
 }
 
 type rollCall struct {
-	after     string // all up to this name is in the ledger
+	after     string        // all up to this name is in the ledger
+	recall    access.Recall // likewise for revocations
 	proposing bool
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
 }
@@ -78,7 +84,7 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round})
+		m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round, call.recall.Asking()})
 	}
 }
 
@@ -87,9 +93,10 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.agent.ledger.Directory.View, q.After, m.agent.ledger.Lost(), q.Review}}
+	answer := NameList{ListNames: ListNames{m.agent.ledger.Directory.View, q.After, m.agent.ledger.Lost(), q.Review, q.Recall}}
 	if q.View == answer.View && !m.agent.ledger.Settling() && (q.Review == 0 || !m.agent.ledger.Expecting(from.Site())) {
 		answer.Roll = m.agent.ledger.Roll(from.Site(), q.After, maxRoll, q.Review != 0)
+		answer.Revocations = m.agent.guard.Answer(q.Recall)
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
@@ -113,12 +120,16 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 	if call == nil || call.proposing || msg.View != m.view || msg.Review != m.round || msg.After != call.after || len(msg.Roll) > maxRoll {
 		return
 	}
-	m.enrol(site, call, msg.Roll)
+	if !msg.Recall.Asks || msg.Recall.Is(call.recall) {
+		m.enrol(site, call, msg.Roll, msg.Revocations)
+	}
 }
 
-// enrol records a part of a site's roll, and asks for the next.
-func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting) {
-	last := len(roll) < maxRoll
+// enrol records a part of a site's roll and revocations, and asks for the next.
+func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting, revocations []ledger.Revocation) {
+	m.agent.guard.Recalled(revocations)
+	recall, recalled := call.recall.Next(revocations)
+	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
 	if c.Review != 0 {
 		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.agent.ledger.Concerns(site, seen) })
@@ -131,7 +142,9 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighti
 		case last:
 			*call = rollCall{}
 		default:
-			call.after, call.busy = roll[len(roll)-1].Name, call.busy || busy
+			if call.recall, call.busy = recall, call.busy || busy; len(roll) > 0 {
+				call.after = roll[len(roll)-1].Name
+			}
 			m.ask(site)
 		}
 	})

@@ -83,7 +83,7 @@ func (a *Agent) locate(q Locate) Located {
 		l.Final = !l.Exists && a.ledger.Grants(q.Name)
 		return l
 	}
-	if rec.Undecided(q.Token) { // so the search goes on, until the attempt is closed or the destination answers
+	if rec.Undecided(q.Token) || a.ledger.Suspends(rec, q.Token) { // so the search goes on, until a verdict or a registrar's answer has come
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started

@@ -20,7 +20,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -33,6 +32,7 @@ func TestUsersAndTheirTokens(t *testing.T) {
 	w.each("revoking one token cuts its connections alone", revokingCuts)
 	w.each("a token expires", expiryCuts)
 	w.each("a desktop that is given to another user shuts the first out", assigningCuts)
+	w.each("a token outlives its desktop until its user is removed", removingEnds)
 	w.each("a revocation reaches a site that was down", revocationWaits)
 }
 
@@ -221,13 +221,27 @@ func assigningCuts(w *world) {
 	next := second.connect("shared", "--follow=false")
 	next.dial()
 	w.must("desktop", "assign", "bobs", "--user", ann)
-	shown := first.run("desktop", "show", "bobs")
-	openbug.Shows(w.t, "token-misses-replacement-desktop", func(t openbug.T) { require.Zero(t, shown.code, shown.stderr) })
-	require.Contains(w.t, w.must("desktop", "assign", "shared", "--user", ann), "needs a new token")
+	first.must("desktop", "show", "bobs")
+	w.must("desktop", "assign", "shared", "--user", ann)
 	next.quits("given to another user")
 	w.must("desktop", "assign", "bobs", "--user", bob)
+	second.must("desktop", "show", "bobs")
 	w.must("desktop", "delete", "shared")
-	require.Equal(w.t, ann+" has no tokens\n", w.must("token", "revoke", ann))
+	require.Regexp(w.t, ann+" +live", w.must("token", "list", "--user", ann))
+	require.Regexp(w.t, "^token .* of "+ann+" is revoked\n$", w.must("token", "revoke", ann))
+}
+
+func removingEnds(w *world) {
+	ann, old, kept := newName(), newName(), newName()
+	w.give(ann, old, north)
+	leaver, _ := w.issue(ann, desk)
+	w.must("desktop", "delete", old, "--keep", "0")
+	w.give(ann, kept, south)
+	leaver.must("desktop", "show", kept)
+	require.Regexp(w.t, "is revoked\n"+kept+" belongs to nobody\nuser "+ann+" is removed", w.must("user", "remove", ann))
+	require.Contains(w.t, w.must("desktop", "assign", kept, "--user", ann), "needs a new token")
+	require.Contains(w.t, leaver.fails(refused, "desktop", "show", kept), "revoked")
+	require.Contains(w.t, w.fails(refused, "user", "remove", newName()), "no desktop lists a token")
 }
 
 // revocationWaits also has every daemon that heard of the revocation restart before it can be passed on.

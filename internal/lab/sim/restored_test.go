@@ -11,7 +11,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // checkpoints copies the desktop ahead until each node of its standby at b has a new checkpoint.
@@ -280,31 +279,4 @@ func TestARestoreDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
 		s.until("it has its new user", soon, func() bool { return s.record("a/1").User == "max" })
 		require.Equal(s, ledger.Stranger, s.record("a/1").Standing(token))
 	})
-}
-
-func TestARestoredSiteThatIsCutOffKeepsAFormerUserOut(t *testing.T) {
-	var refusal error
-	playOn(t, withStandbys, 1, func(s stage) {
-		token := s.issueAtA()
-		check := func() error {
-			host := s.node(s.d.record.Host.Node)
-			return host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now))
-		}
-		s.run(time.Second)
-		require.NoError(s, check())
-		backups, disk := s.backups(), s.d.disk.clone()
-		s.command("a", ledger.SetUser{Name: s.d.name, User: "max"})
-		s.run(time.Second)
-		require.Error(s, check())
-
-		// A power cut would heal a fault made by s.cut.
-		heal := s.net.sever(func(from, to *node) bool { return (from.site == "a") != (to.site == "a") })
-		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
-		s.run(soon)
-		refusal = check()
-
-		heal()
-		s.until("it has its new user", restWithin, func() bool { return s.record("a/1").User == "max" && check() != nil })
-	})
-	openbug.Shows(t, "restore-undoes-assign", func(t openbug.T) { require.Error(t, refusal, "the former user's token opens the desktop") })
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -237,7 +236,18 @@ func TestASweepSparesAReplacementAfterItsWholeSiteHasRestarted(t *testing.T) {
 		old, replacement, heal := s.replaceAtA()
 		s.restartDaemons(s.site("a")...)
 		heal()
-		spared := s.spares("a/1", old, replacement)
-		openbug.Shows(t, "sweep-forgets-token-age", func(t openbug.T) { require.True(t, spared) })
+		require.True(s, s.spares("a/1", old, replacement))
+	})
+}
+
+// Nothing can then tell it from an old token that a clock which was ahead has dated.
+func TestASweepEndsAReplacementAfterAPowerCut(t *testing.T) {
+	playOnce(t, func(s stage) {
+		old, replacement, heal := s.replaceAtA()
+		cut := s.silence("c")
+		s.reboots(func(*node) {})
+		heal()
+		cut()
+		require.False(s, s.spares("a/1", old, replacement))
 	})
 }

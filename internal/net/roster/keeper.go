@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -53,6 +54,8 @@ type Keeper struct {
 	ask     func(ctx context.Context, to cluster.Node, question any) (answer any, err error)
 	signing sync.Mutex // see Signer.turn
 	matched sync.Map   // by node, its latest digest that was also this book's
+
+	compared atomic.Bool // see Compare
 }
 
 // NewKeeper returns a Keeper that answers other nodes as soon as the transport runs.

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/show"
+)
+
+func newUserCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "user", Short: "Remove users"}
+	cmd.AddCommand(newUserRemoveCommand())
+	return cmd
+}
+
+func newUserRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove USER",
+		Short: "Shut out a user who has left, so that their name can go to someone else",
+		Long: `Revoke all a user's tokens, and give their desktops to nobody. The desktops go on running, and keep their disks.
+
+If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command.`,
+		Example: "  driftdesk user remove alice",
+		Args:    takes("USER"),
+	}
+	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		ctx, out, user := cmd.Context(), cmd.OutOrStdout(), args[0]
+		revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user})
+		if err != nil {
+			return err
+		}
+		printRevoked(out, revoked.GetTokens())
+		list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, NamesOnly: true})
+		if err != nil {
+			return err
+		}
+		for _, d := range list.GetDesktops() {
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName()})
+			if err != nil {
+				return err
+			}
+			printUser(out, answer.GetDesktop())
+		}
+		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
+		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
+			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
+		}
+		show.Line(out, "user %s is removed", user)
+		return nil
+	})
+}

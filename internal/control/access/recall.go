@@ -1,0 +1,64 @@
+package access
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// A site that holds a name sync may be new, have lost entries, or be about to recover a desktop whose tokens a lost site had no time
+// to tell it of. So it reads each other site's revocations along with that site's roll, and has them all once that site has answered.
+
+// A Recall asks for the revocations that come After one, which at first is zero. One that is all zero asks for none.
+type Recall struct {
+	Asks  bool
+	After ledger.Revocation `cbor:",omitzero"`
+}
+
+// Asking returns r as a question.
+func (r Recall) Asking() Recall { return Recall{true, r.After} }
+
+// Next returns the Recall that follows its answer, and whether that was the last.
+func (r Recall) Next(answer []ledger.Revocation) (_ Recall, last bool) {
+	if len(answer) > 0 {
+		r.After = answer[len(answer)-1]
+	}
+	return r, len(answer) < maxRevocations
+}
+
+// Is reports whether two ask for the same.
+func (r Recall) Is(other Recall) bool { return r.After.Compare(other.After) == 0 }
+
+// Answer returns a part of the site's revocations.
+func (g *Guard) Answer(r Recall) []ledger.Revocation {
+	if !r.Asks {
+		return nil
+	}
+	all := slices.DeleteFunc(g.node.State().Revoked.All(), func(one ledger.Revocation) bool { return one.Compare(r.After) <= 0 })
+	return all[:min(len(all), maxRevocations)]
+}
+
+// Recalled takes such a part. It is in the ledger before anything that this node proposes later.
+func (g *Guard) Recalled(answer []ledger.Revocation) {
+	if news := slices.DeleteFunc(slices.Clone(answer), g.node.State().Revoked.Has); len(news) > 0 {
+		g.node.Propose(ledger.Revoke{Revocations: news}, nil)
+	}
+}
+
+// Syncing is called as another site begins a name sync, and owes it users' records again.
+// One whose leader speaks protocol version 3 recalls nothing, and is owed all revocations instead.
+func (g *Guard) Syncing(site cluster.Site, recalls bool) {
+	if !g.node.Current() || g.node.Now() < g.repeated[site] {
+		return
+	}
+	g.repeated[site] = g.node.Now().Add(announceRepeat)
+	if len(g.node.State().RegisteredAt(site)) > 0 {
+		g.node.Propose(ledger.RetellUsers{Site: site}, nil)
+	}
+	if !recalls {
+		for some := range slices.Chunk(g.node.State().Revoked.All(), maxRevocations) {
+			g.node.Propose(ledger.Revoke{Revocations: some, Tell: []cluster.Site{site}}, nil)
+		}
+	}
+}

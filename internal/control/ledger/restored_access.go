@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// A ledger that has gone back lists tokens that have been ended since, and cannot tell that from a power cut. So a held desktop
+// lets no user in until one of its name's registrars has answered the review (N7). Every site is told of a revocation, and the
+// registrars of a change of user, a deletion and a move too. So one of them is enough, and no other site's silence keeps anybody out.
+
+// AccessAwaits returns the sites of which one must answer before the desktop's tokens open it again, if any.
+func (s *State) AccessAwaits(d *Desktop) []cluster.Site {
+	if !d.Held {
+		return nil
+	}
+	others := slices.DeleteFunc(s.Registrars(d.Name), func(site cluster.Site) bool { return site == s.Site })
+	if slices.ContainsFunc(others, func(site cluster.Site) bool { return !slices.Contains(s.Directory.Awaited, site) }) {
+		return nil
+	}
+	return others
+}
+
+// Suspends reports whether the desktop lists the token as live, and lost entries may have ended it.
+func (s *State) Suspends(d *Desktop, id pki.TokenID) bool {
+	return len(s.AccessAwaits(d)) > 0 && d.Standing(id) == Welcome && !s.reissued(id)
+}
+
+func (s *State) reissued(id pki.TokenID) bool { return s.Reissued[id] > s.Directory.Review.Round }
+
+// noteReissue lets an operator give one user a way in during a review.
+func (t *txn) noteReissue(id pki.TokenID) {
+	if t.Directory.Review.Round == 0 {
+		t.Reissued = nil
+	} else if t.Version >= Version4 {
+		t.Reissued = with(t.Reissued, id, t.Index)
+	}
+}
+
+// recallDeletion ends the tokens of a resident that was deleted in entries that the ledger has lost, unless it has been assigned since.
+// The desktop stays, since it may have been restored too.
+func (t *txn) recallDeletion(seen Sighting) {
+	d, ended := t.Desktop(seen.Name), func(token Token) bool { return !t.reissued(token.ID) }
+	if t.Version < Version4 || d.Presence != Resident || d.UserUnproven == 0 || seen.ID != d.Spec.ID || seen.Trashed <= d.UserUnproven || !slices.ContainsFunc(d.Tokens, ended) {
+		return
+	}
+	_ = t.edit(seen.Name, func(d *Desktop) error {
+		d.Tokens, d.Unasked = slices.DeleteFunc(d.Tokens, ended), nil
+		return nil
+	})
+	t.note(Event{Action: "desktop.closed", Subject: seen.Name, Detail: "its tokens have ended, by a deletion that the site's ledger had lost"})
+}

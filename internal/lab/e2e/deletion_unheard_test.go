@@ -1,0 +1,30 @@
+//go:build long || external
+
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestADeletionThatNoOtherSiteHasConfirmedSaysSo(t *testing.T) {
+	w := onLoopback(t)
+	alice := w.idle("alice").open(baseImage(baseKey))
+	w.idle("bob")
+	w.must("prepare", "alice", string(west))
+	alice.checkpointed(west, time.Time{})
+	revive := w.hit(w.KillDaemon, slices.Concat(w.Nodes(south), w.Nodes(west))...)
+	here := w.on("north/1")
+	here.must("desktop", "delete", "bob") // which has no standby
+	for _, command := range []string{"delete", "delete", "erase"} {
+		require.Contains(t, here.fails(unreachable, "desktop", command, "alice"), "'desktop recover' can bring it back")
+	}
+	const alarm = "no other site has confirmed the deletion of these.*: alice\n"
+	require.Regexp(t, alarm, here.run("status", "--site", "north").stdout)
+	revive()
+	w.eventually(func(c *assert.CollectT) { assert.NotRegexp(c, alarm, here.run("status", "--site", "north").stdout) })
+}

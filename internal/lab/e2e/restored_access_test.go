@@ -1,0 +1,67 @@
+//go:build long || external
+
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *testing.T) {
+	f := newFleet(t)
+	restored, others := []cluster.Node{"north/1", "north/2", "north/3"}, []cluster.Node{"south/1", "south/2", "south/3"}
+	f.add(restored[1:]...)
+	f.add(others...)
+	f.settled("south/1", 6)
+	f.admin = f.through("north/1", f.admin)
+	f.expect(0, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", "base", "--site", "north")
+	f.expect(0, "desktop", "create", "alice", "--image", "base", "--memory", "1MiB", "--workload", "off", "--site", "north", "--user", "alice")
+	defer f.as(f.admin, "desktop", "delete", "alice") // since it would outlive its daemon
+	ana, alice, out := filepath.Join(f.dir, "ana.toml"), filepath.Join(f.dir, "alice.toml"), filepath.Join(f.dir, "out.toml")
+	f.expect(0, "operator", "issue", "ana", "--role", "admin", "--out", ana)
+	f.expect(0, "token", "issue", "alice", "--out", alice)
+	ana, alice = f.through("north/1", ana), f.through("north/1", alice)
+	whileStopped := func(change func(home string)) {
+		f.stop(restored...)
+		for _, node := range restored {
+			change(f.machine(node).home)
+			f.start(node)
+		}
+	}
+	whileStopped(func(home string) { require.NoError(t, exec.Command("cp", "-a", home, home+".old").Run()) })
+	require.Zero(t, f.as(alice, "desktop", "show", "alice").code)
+	f.expect(0, "operator", "revoke", "ana")
+	f.expect(0, "token", "revoke", "alice")
+
+	f.stop(others...)
+	whileStopped(func(home string) {
+		require.NoError(t, os.RemoveAll(home))
+		require.NoError(t, os.Rename(home+".old", home))
+	})
+	f.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "users are kept out of these .*: alice", f.as(f.admin, "status", "--site", "north").stdout)
+	})
+	require.Equal(t, unreachable, f.as(alice, "desktop", "show", "alice", "--retry-for", "0s").code)
+	for _, call := range [][]string{
+		{"token", "issue", "alice", "--out", out}, {"operator", "issue", "eve", "--role", "admin", "--out", out}, {"invite", "north/9"},
+		{"desktop", "assign", "alice", "--user", "ana"}, {"desktop", "export", "alice", out},
+	} {
+		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
+	}
+
+	for _, node := range others {
+		f.start(node)
+	}
+	f.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, f.as(ana, "token", "issue", "alice", "--out", out).stderr, "revoked")
+		assert.Contains(c, f.as(alice, "desktop", "show", "alice").stderr, "revoked")
+	})
+	f.expect(0, "token", "issue", "alice", "--out", out)
+}

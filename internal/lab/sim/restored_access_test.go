@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+// opens reports whether the desktop's host lets a token in.
+func (s stage) opens(token pki.TokenID) bool {
+	host := s.node(s.d.record.Host.Node)
+	return host.daemon.agent.State().CheckToken(host.name, s.d.name, token, wall(s.now)) == nil
+}
+
+// silence cuts site a off from the sites. A power cut would heal a fault made by s.cut.
+func (s stage) silence(sites ...cluster.Site) (heal func()) {
+	return s.net.sever(func(from, to *node) bool {
+		return from.site == "a" && slices.Contains(sites, to.site) || to.site == "a" && slices.Contains(sites, from.site)
+	})
+}
+
+// registrarsLast returns the other sites of withStandbys. The last is one of the desktop's registrars, and the first is none.
+func (s stage) registrarsLast() []cluster.Site {
+	registrars := slices.DeleteFunc(s.node("a/1").daemon.agent.State().Registrars(s.d.name), func(at cluster.Site) bool { return at == "a" })
+	return append(slices.DeleteFunc([]cluster.Site{"b", "c", "d"}, func(at cluster.Site) bool { return slices.Contains(registrars, at) }), registrars...)
+}
+
+func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
+	revoke := func(s stage, revocations ...ledger.Revocation) {
+		s.command("a", ledger.Revoke{Revocations: revocations, Tell: []cluster.Site{"b", "c", "d"}})
+	}
+	for name, end := range map[string]func(stage, pki.TokenID){
+		"reassigned":   func(s stage, _ pki.TokenID) { s.command("a", ledger.SetUser{Name: s.d.name, User: "max"}) },
+		"deleted":      func(s stage, _ pki.TokenID) { s.command("a", ledger.Trash{Name: s.d.name, For: week}) },
+		"revoked":      func(s stage, id pki.TokenID) { revoke(s, ledger.Revocation{Token: id}) },
+		"user revoked": func(s stage, _ pki.TokenID) { revoke(s, ledger.Revocation{User: "ann", Before: wall(s.now + week)}) },
+		"among many": func(s stage, _ pki.TokenID) {
+			many := []ledger.Revocation{{User: "ann", Before: wall(s.now + week)}}
+			for range 300 {
+				_, other := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+				many = append(many, ledger.Revocation{Token: other})
+			}
+			revoke(s, many...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				token := s.issueAtA()
+				s.run(time.Second)
+				require.True(s, s.opens(token))
+				restore := s.backUpA()
+				end(s, token)
+				s.run(2 * soon)
+				others := s.registrarsLast()
+				first, rest := s.silence(others[0]), s.silence(others[1:]...)
+				restore()
+				for _, heal := range []func(){func() {}, first, rest} {
+					heal()
+					end := s.now + 2*soon
+					s.until("time has passed", 3*soon, func() bool { return s.opens(token) || s.now >= end })
+					require.False(s, s.opens(token))
+				}
+				require.False(s, s.record("a/1").Held)
+				require.NotEqual(s, ledger.Welcome, s.record("a/1").Standing(token))
+			})
+		})
+	}
+}
+
+// backUpA returns what restores site a, and waits for the desktop to boot there.
+func (s stage) backUpA() (restore func()) {
+	backups, disk := s.backups(), s.d.disk.clone()
+	return func() { s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk }) }
+}
+
+func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
+	for name, wayIn := range map[string]func(s stage, token pki.TokenID, heal func()) pki.TokenID{
+		"a registrar": func(_ stage, token pki.TokenID, heal func()) pki.TokenID {
+			heal()
+			return token
+		},
+		"not restored": func(s stage, token pki.TokenID, _ func()) pki.TokenID {
+			s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+			return token
+		},
+		"a new token": func(s stage, token pki.TokenID, _ func()) pki.TokenID {
+			renewed := s.issueAtA()
+			require.False(s, s.opens(token))
+			return renewed
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, *plays, func(s stage) {
+				token, others := s.issueAtA(), s.registrarsLast()
+				registrar, rest := s.silence(others[2]), s.silence(others[:2]...)
+				defer rest()
+				defer registrar()
+				s.reboots(func(*node) {})
+				require.False(s, s.opens(token))
+				var refusal error
+				d := s.node("a/2").daemon
+				d.post(func() { d.agent.Vouch(s.d.name, token, func(_ site.Located, err error) { refusal = err }) })
+				s.until("the search ends", 2*soon, func() bool { return refusal != nil })
+				require.ErrorIs(s, refusal, site.ErrUnreachable)
+
+				token = wayIn(s, token, registrar)
+				s.until("the user is let in", 2*soon, func() bool { return s.opens(token) })
+			})
+		})
+	}
+}
