@@ -18,8 +18,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -194,7 +194,7 @@ func TestLossesAreNeverUnderstated(t *testing.T) {
 }
 
 func TestUsersCallDoesNotSearchAgainForTheDesktopThatItsTokenOpened(t *testing.T) {
-	c := caller{found: &site.Located{Sighting: ledger.Sighting{Name: "ann"}, Node: "b/2"}}
+	c := caller{found: &directory.Located{Sighting: ledger.Sighting{Name: "ann"}, Node: "b/2"}}
 	node, err := new(server).find(context.WithValue(t.Context(), callerKey{}, c), "ann")
 	require.NoError(t, err)
 	require.EqualValues(t, "b/2", node)

@@ -14,8 +14,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const (
@@ -99,7 +99,7 @@ func (s *server) erasedSince(ctx context.Context, q client.DesktopOrder, err err
 		r, _ := parseRevision(now.GetRevision())
 		return err == nil && id != "" && r != nil && !slices.Contains(slices.Collect(maps.Keys(r.counts)), id)
 	}
-	return q.GetSeen() != "" && errors.Is(err, site.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
+	return q.GetSeen() != "" && errors.Is(err, directory.ErrNotFound) && !errors.Is(err, ledger.ErrLost)
 }
 
 // erasureOf returns the copies of an erased desktop that are left. A site that does not answer may have some.

@@ -14,8 +14,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -27,7 +27,7 @@ var codes = []struct {
 	err  error
 	code connect.Code
 }{
-	{site.ErrNotFound, connect.CodeNotFound},
+	{directory.ErrNotFound, connect.CodeNotFound},
 	{ledger.ErrDeleted, connect.CodeNotFound},
 	{ledger.ErrContested, connect.CodeFailedPrecondition},
 	{ledger.ErrNotDeleted, connect.CodeFailedPrecondition},
@@ -92,7 +92,7 @@ func coded(err error) error {
 	if errors.Is(err, ledger.ErrOvertaken) || errors.Is(err, roster.ErrChanged) {
 		return detailed(connect.CodeFailedPrecondition, err, new(apiv1.Overtaken))
 	}
-	if errors.Is(err, site.ErrUnreachable) {
+	if errors.Is(err, directory.ErrUnreachable) {
 		return tryAnother(detailed(connect.CodeUnavailable, err, new(apiv1.SiteSilent)))
 	}
 	for _, c := range codes {

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
@@ -35,7 +36,7 @@ func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest)
 // Admit is gateway.Config.Admit: it lets in whoever may call ListGateways.
 func Admit(ctx context.Context, handle *site.Handle, identity *pki.Identity, token, desktop string) (pki.TokenID, cluster.Node, error) {
 	c, err := identify(identity.Trust(), token)
-	var found site.Located
+	var found directory.Located
 	c.found = &found
 	switch needed := rights[apiv1.DriftdeskServiceListGatewaysProcedure].role; {
 	case err != nil:

@@ -15,7 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -114,7 +114,7 @@ type caller struct {
 	via          []cluster.Node
 	fetch        bool
 	sign         bool
-	found        *site.Located // where the check of a user's token found the desktop, until route has used that
+	found        *directory.Located // where the check of a user's token found the desktop, until route has used that
 }
 
 func (c caller) isUser() bool { return !c.id.IsOperator() }
@@ -206,7 +206,7 @@ func admit(trust *pki.Trust, r *http.Request) (caller, error) {
 }
 
 func identify(trust *pki.Trust, token string) (c caller, err error) {
-	c.found = new(site.Located)
+	c.found = new(directory.Located)
 	if c.token = token; pki.IsUserToken(token) {
 		c.id, err = pki.IdentifyUserToken(token)
 	} else {

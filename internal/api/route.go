@@ -52,7 +52,7 @@ func (s *server) find(ctx context.Context, name string) (cluster.Node, error) {
 		found.Name = ""
 		return found.Node, nil
 	}
-	return loop.Await(ctx, s.Site.Real, func(done func(cluster.Node, error)) { s.Site.Agent.Find(name, done) })
+	return loop.Await(ctx, s.Site.Real, func(done func(cluster.Node, error)) { s.Site.Agent.Directory().Find(name, done) })
 }
 
 // route calls here if this node answers for the desktop, and otherwise there with the node that does.

@@ -74,7 +74,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 	}
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
-	if waited := agent.SyncingNames() > stuckAfter; waited && agent.ReviewAwaitsNode() {
+	if waited := agent.Directory().SyncingNames() > stuckAfter; waited && agent.Directory().ReviewAwaitsNode() {
 		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
 	} else if waited && state.Unconfirmed() {
 		alarm("since the whole site has restarted, moves away from it and some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
@@ -108,7 +108,7 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
 			}
 		}
-		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.SyncingNames() > stuckAfter {
+		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > stuckAfter {
 			troubles.add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' works at once)", d.Name)
 		}

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -107,11 +107,11 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 		if err := s.checkToken(ctx, ""); err != nil {
 			return err
 		}
-		found, err := loop.Await(ctx, s.Site.Real, func(done func(site.Located, error)) { s.Site.Agent.Vouch(name, id, done) })
+		found, err := loop.Await(ctx, s.Site.Real, func(done func(directory.Located, error)) { s.Site.Agent.Directory().Vouch(name, id, done) })
 		switch {
-		case errors.Is(err, site.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
+		case errors.Is(err, directory.ErrUnreachable), errors.Is(err, ledger.ErrLost): // its user waits for it to be recovered
 			return tryAnother(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the sites that could know of desktop %s cannot be reached", name)))
-		case err != nil && !errors.Is(err, site.ErrNotFound):
+		case err != nil && !errors.Is(err, directory.ErrNotFound):
 			return err
 		case found.Standing == ledger.Welcome:
 			*callerOf(ctx).found = found

@@ -30,7 +30,7 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 			return id, host, err
 		},
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
-			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Find(desktop, done) })
+			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Directory().Find(desktop, done) })
 		},
 	})
 }

@@ -87,3 +87,13 @@ func ProposeOnce[C interface {
 		}
 	})
 }
+
+// Alone reports whether the ledger has no other node that has joined and is not lost.
+func (n *Node) Alone() bool {
+	for node, other := range n.State().Nodes {
+		if node != n.Self.Node && other.Health != ledger.Lost && other.Health != ledger.Absent {
+			return false
+		}
+	}
+	return true
+}

@@ -26,6 +26,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -135,20 +136,18 @@ type Agent struct {
 	lessees          []*desktop          // all that are leasing, and some that were at the last renewal
 	failing          map[string]error    // replicas that cannot be written
 	tasks            map[string]*task
-	searches         map[uint64]*search
 	copying, tidying replica.Throttle
 	spills           replica.Spills
 	diskRoom         store.Room
 	failureDetector  failureDetector
-	nameSync         nameSync
-	muster           muster
+	directory        *directory.Directory
 	orderRunner      *orderRunner
 	met              map[cluster.Node]cluster.Member // the site's nodes that spoke before this one had joined
 	inherits         bool                            // it is joining after a daemon of this incarnation that kept marks
 	vitals           *vitals
 	chimes           chimes
 	space            ledger.Space // as last measured
-	standing         *standing
+	standing         *directory.Standing
 	steadiness       steadiness
 	mismatches       *mismatches
 	outbox           *outbox.Outbox
@@ -163,7 +162,7 @@ type Agent struct {
 func Open(cfg Config) (*Agent, error) {
 	a := &Agent{
 		cfg: cfg, desktops: map[string]*desktop{}, failing: map[string]error{},
-		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{}, searches: map[uint64]*search{},
+		met: map[cluster.Node]cluster.Member{}, tasks: map[string]*task{},
 	}
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.outbox = outbox.New(a.node)
@@ -171,8 +170,6 @@ func Open(cfg Config) (*Agent, error) {
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
-	a.nameSync = nameSync{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.nameSync.repeat)}
-	a.muster = muster{agent: a, alarm: loop.NewAlarm(cfg.Loop, a.muster.ask)}
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
@@ -188,9 +185,10 @@ func Open(cfg Config) (*Agent, error) {
 		}
 	}
 	var err error
-	if a.standing, err = newStanding(a); err != nil {
+	if a.standing, err = directory.OpenStanding(a.node, standingPort{a}, cfg.LedgerFS, cfg.Dir); err != nil {
 		return nil, err
 	}
+	a.directory = directory.New(a.node, directoryPort{a}, a.standing, a.guard)
 	a.folders, err = copies.Open(a.node, foldersPort{a}, copies.Config{
 		Outbox: a.outbox, FS: cfg.FS, Dir: cfg.Dir, SpillFS: cfg.SpillFS, SpillDir: cfg.SpillDir, MarkDir: cfg.MarkDir, Intact: cfg.Intact, Erase: cfg.Erase, HasLayers: cfg.HasLayers,
 	})
@@ -244,6 +242,9 @@ func (a *Agent) Copies() *copies.Folders { return a.folders }
 // Access returns the node's judge of tokens.
 func (a *Agent) Access() *access.Guard { return a.guard }
 
+// Directory returns the node's way to find desktops.
+func (a *Agent) Directory() *directory.Directory { return a.directory }
+
 // Joined returns the index at which this daemon joined its site, or zero.
 func (a *Agent) Joined() uint64 { return a.joined }
 
@@ -280,24 +281,24 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 	local := from.Node.Site() == a.site()
 	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) && (!local || !a.givesWayTo(msg)) {
 		_, raft := msg.(consensus.Raft)
-		if _, lost := msg.(Lost); raft || !local && !lost {
-			a.Send(from.Node, Lost{a.ledger.LossProofs[from.Node.Site()]})
+		if _, lost := msg.(directory.Lost); raft || !local && !lost {
+			a.Send(from.Node, directory.Lost{Proof: a.ledger.LossProofs[from.Node.Site()]})
 		}
 		return // but a census is answered, since that is how a lost node that restarts learns its fate
 	}
 	switch msg := msg.(type) {
-	case Lost:
+	case directory.Lost:
 		if !local {
-			a.standing.heardLost(a.site(), from.Node, msg.Proof)
+			a.standing.Told(from.Node, msg)
 		} else if a.joined != 0 {
 			a.quit(ErrLost)
 		}
 	case consensus.Outlived:
 		if local && a.member.Predates(msg) {
-			a.standing.outlived(from.Node)
+			a.standing.Outlived(from.Node)
 		}
-	case NotLost:
-		a.standing.answered(msg.Nonce)
+	case directory.NotLost:
+		a.standing.Answered(msg)
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
 		if local {
 			a.survey.heard(from)
@@ -337,8 +338,6 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.voted(from, msg)
 	case handoff.Message:
 		a.attempted(from, msg)
-	case AmILost:
-		a.Send(from.Node, NotLost(msg))
 	case Heartbeat:
 		a.failureDetector.heard(from.Node, msg)
 	case health.Ping, health.Pong:
@@ -368,7 +367,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 	default:
 		a.folders.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)
-		a.dispatchDirectory(from.Node, msg)
+		a.directory.Receive(from.Node, msg)
 	}
 }
 
@@ -385,7 +384,7 @@ func (a *Agent) changed(names []string) {
 	case a.joined != 0 && joined != a.joined:
 		a.quit(errors.New("another daemon has joined the site under this node's name"))
 		return
-	case joined == 0 || a.standing.lost:
+	case joined == 0 || a.standing.Retired():
 		return
 	case a.joined == 0:
 		a.joined = joined
@@ -407,8 +406,7 @@ func (a *Agent) changed(names []string) {
 		a.cfg.Changed(record)
 	}
 	a.inherits = false
-	a.nameSync.follow()
-	a.muster.follow()
+	a.directory.Follow()
 	a.orderRunner.follow()
 	a.mismatches.follow()
 	a.folders.Follow()
@@ -437,7 +435,7 @@ func (a *Agent) halt() {
 
 // leased passes the node's lease on to the desktops that the ledger lets it run (L1).
 func (a *Agent) leased(until clock.Time) {
-	if !a.standing.allows(until) {
+	if !a.standing.Allows(until) {
 		return
 	}
 	a.lease = until
@@ -467,7 +465,7 @@ func (a *Agent) elected() {
 	a.cfg.Loop.After(0, func() {
 		a.ledger.Resubmit()
 		a.outbox.Elected()
-		a.nameSync.repeat()
+		a.directory.Elected()
 		for _, name := range slices.Sorted(maps.Keys(a.tasks)) {
 			a.runTask(name)
 		}

@@ -1,12 +1,12 @@
 package site
 
 import (
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
 	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -26,10 +26,10 @@ var Messages = wire.NewUnion(map[byte]any{
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
 	37: handoff.Doubt{}, 38: handoff.Cede{},
 
-	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
+	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: directory.Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
 
-	50: Claim{}, 51: Taken{}, 52: Notice{}, 53: Noticed{}, 54: Locate{}, 55: Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
-	58: ListNames{}, 59: NameList{}, 68: Prove{}, 69: Proven{}, 170: Overtaken{},
+	50: directory.Claim{}, 51: directory.Taken{}, 52: directory.Notice{}, 53: directory.Noticed{}, 54: directory.Locate{}, 55: directory.Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
+	58: directory.ListNames{}, 59: directory.NameList{}, 68: directory.Prove{}, 69: directory.Proven{}, 170: directory.Overtaken{},
 
 	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{}, 180: access.UserNews{}, 181: access.UsersHeard{},
 
@@ -37,17 +37,12 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	80: copies.Purge{}, 81: copies.Purged{},
 
-	90: copies.Checkpoint{}, 91: AmILost{}, 92: NotLost{},
+	90: copies.Checkpoint{}, 91: directory.AmILost{}, 92: directory.NotLost{},
 
 	93: copies.AskKept{}, 94: copies.Kept{}, 95: copies.Borrow{}, 96: copies.AskPart{}, 97: copies.Part{},
 
 	215: vouch.Ask{}, 216: vouch.Answer{},
 })
-
-// Lost tells a node that an operator has declared it lost, or from another site, its site. It may have left the ledger before that entry reached it.
-type Lost struct {
-	Proof cluster.Proof `cbor:",omitzero"` // for a site
-}
 
 // Lane returns how one of Messages travels. Within a site, Relayed is Datagram.
 //
@@ -70,7 +65,7 @@ func priority(msg any) loop.Priority {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat, health.Ping, health.Pong:
 		return loop.High
-	case Locate, Claim, Notice, Noticed, access.AskTokens: // their number goes by that of requests, and each is repeated until answered
+	case directory.Locate, directory.Claim, directory.Notice, directory.Noticed, access.AskTokens: // their number goes by that of requests, and each is repeated until answered
 		return loop.Low
 	}
 	return loop.Normal

@@ -1,12 +1,14 @@
 package site
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 // The agent's parts see it only through port.Node and these.
@@ -14,6 +16,21 @@ import (
 type guardPort struct{ a *Agent }
 
 func (p guardPort) Lease() clock.Time { return p.a.lease }
+
+type directoryPort struct{ a *Agent }
+
+func (p directoryPort) Refresh(done func(bool)) { p.a.refresh(done) }
+
+type standingPort struct{ a *Agent }
+
+func (p standingPort) Offer(until clock.Time) { p.a.leased(until) }
+func (p standingPort) Look() ledger.Look      { return p.a.Look() }
+func (p standingPort) Halt()                  { p.a.halt() }
+func (p standingPort) Quit(err error)         { p.a.quit(err) }
+
+func (p standingPort) RanAfter(t clock.Time) bool {
+	return slices.ContainsFunc(p.a.cfg.Adopted, func(m guest.Control) bool { return m.LeaseEnd() > t })
+}
 
 type foldersPort struct{ a *Agent }
 

@@ -18,14 +18,8 @@ const (
 	surveyGap   = 500 * time.Millisecond
 )
 
-var (
-	// ErrNoNeed refuses to restart a ledger that can do without.
-	ErrNoNeed = errors.New("its ledger needs no recovery")
-
-	// ErrOutlived is why the daemon of a node stops whose forced ledger has given way.
-	ErrOutlived = errors.New("'site recover' restarted the ledger on this node, but the site's other nodes have gone on with a quorum and a later one; " +
-		"this node's files are as they were: to have it follow them, move its data folder aside, but for any keys in it, and start it on an empty one")
-)
+// ErrNoNeed refuses to restart a ledger that can do without.
+var ErrNoNeed = errors.New("its ledger needs no recovery")
 
 // A survey finds out which of the site's nodes are left.
 type survey struct {
@@ -113,13 +107,4 @@ func (a *Agent) Recover(r *Recovery) {
 
 // givesWayTo reports whether a message from a node that is locked out must be heard all the same. That is so if this node has forced
 // its ledger alone and is alone still: nothing can have been written under it, and the nodes that it gave up on may have a quorum.
-func (a *Agent) givesWayTo(msg any) bool { return a.alone() && a.member.Predates(msg) }
-
-func (a *Agent) alone() bool {
-	for node, n := range a.ledger.Nodes {
-		if node != a.cfg.Self.Node && n.Health != ledger.Lost && n.Health != ledger.Absent {
-			return false
-		}
-	}
-	return true
-}
+func (a *Agent) givesWayTo(msg any) bool { return a.node.Alone() && a.member.Predates(msg) }

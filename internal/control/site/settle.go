@@ -18,7 +18,6 @@ type settlement struct {
 	hurried bool // this node polls even if it does not lead
 	noes    []cluster.Member
 	unsure  []cluster.Member // of a pair, that have logged OPEN and know of no run
-	doubt   doubt
 }
 
 // settle polls an inbound attempt's replicas (S1), or asks for an outbound attempt's verdict (S3).
@@ -46,7 +45,7 @@ func (e *task) settle(leading bool) {
 		}
 		e.tally() // no vote will come if every replica is lost
 	case e.agent.ledger.Stranded(e.record):
-		e.canvass()
+		e.questions.Canvass(e.turn)
 	default:
 		e.agent.node.SendSite(a.To.Site(), e.turn, handoff.Inquiry{ID: id})
 	}

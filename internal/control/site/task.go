@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
@@ -26,17 +27,21 @@ type task struct {
 
 	settlement settlement
 	failover   failover
-	twinSearch uint64
+	questions  *directory.Questions
 }
 
 func (a *Agent) runTask(name string) {
 	rec, e := a.ledger.Desktop(name), a.tasks[name]
-	if _, claimed := a.claim(name); !claimed && rec.Attempt == nil && !rec.Recovering() && len(rec.Twins) == 0 {
+	if rec.Attempt == nil && !rec.Recovering() && !a.directory.MustAsk(name) {
+		if e != nil {
+			e.questions.End()
+		}
 		delete(a.tasks, name)
 		return
 	}
 	if e == nil {
 		e = &task{agent: a, name: name, turn: a.cfg.Rand.IntN(1 << 16)}
+		e.questions = a.directory.Begin(name, e.propose)
 		e.alarm = loop.NewAlarm(a.cfg.Loop, func() {
 			if a.tasks[name] == e {
 				a.runTask(name)
@@ -62,10 +67,7 @@ func (e *task) run() {
 	if rec.Recovering() {
 		e.poll()
 	}
-	e.askTwins()
-	if claim, ok := e.agent.claim(e.name); ok {
-		e.agent.node.SendSite(e.agent.ledger.Registrar(e.name), e.turn, claim)
-	}
+	e.questions.Ask(e.turn)
 	e.alarm.In(port.BackOff(e.agent.now().Sub(e.since)))
 }
 
@@ -76,7 +78,7 @@ func lettersOf(rec *ledger.Desktop) (letters []outbox.Letter) {
 	}
 	for _, site := range rec.Tell {
 		if news := rec.News(); !rec.Held {
-			letters = append(letters, outbox.Letter{To: site, About: news.Epoch, Message: Notice{news}})
+			letters = append(letters, outbox.Letter{To: site, About: news.Epoch, Message: directory.Notice{Sighting: news}})
 		}
 	}
 	return letters

@@ -9,9 +9,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
@@ -168,10 +168,10 @@ func TestAStaleTwinsDeletionIsNoVerdict(t *testing.T) {
 func TestASearchSaysWhenADesktopHasNoHost(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		hostless := func() bool {
-			var answer *site.Located
+			var answer *directory.Located
 			seeker := s.node("b/1").daemon
 			seeker.post(func() {
-				seeker.agent.Vouch(s.d.name, pki.TokenID{}, func(l site.Located, err error) {
+				seeker.agent.Directory().Vouch(s.d.name, pki.TokenID{}, func(l directory.Located, err error) {
 					s.must(err)
 					answer = &l
 				})

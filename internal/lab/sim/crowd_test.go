@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // A ledger that cannot keep up must not be given more to do for that.
@@ -80,7 +80,7 @@ func TestRepeatedMessagesCostOneCommand(t *testing.T) {
 		appends := see[consensus.Raft](s, to("a"))
 		for range 1000 {
 			host.agent.Receive(stranger, handoff.Inquiry{ID: handoff.ID{Desktop: "bob", Epoch: 7}})
-			host.agent.Receive(stranger, site.Notice{Sighting: ledger.Sighting{Name: "eve", ID: "1", Site: "b", Epoch: 3}})
+			host.agent.Receive(stranger, directory.Notice{Sighting: ledger.Sighting{Name: "eve", ID: "1", Site: "b", Epoch: 3}})
 			s.run(time.Millisecond)
 		}
 		hurry()

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
@@ -221,7 +222,7 @@ func (d *daemon) changed(rec *ledger.Desktop) {
 
 // failed ends the daemon, which only an operator's verdict may bring about.
 func (d *daemon) failed(err error) {
-	if late := d.w.awaited; errors.Is(err, site.ErrOutlived) && late != nil && late.on && late != d.node {
+	if late := d.w.awaited; errors.Is(err, directory.ErrOutlived) && late != nil && late.on && late != d.node {
 		d.w.after(time.Second, func() { d.crashOnto(memfs.New()).heal() }) // as the error says
 	} else if site.Reincarnates(err) && d.trouble.ahead {
 		d.w.after(0, func() { d.crash().heal() }) // for a new incarnation

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // Site d answers before the desktop has come, and site c after it has left. So neither has it as it answers.
@@ -13,7 +13,7 @@ func TestADesktopInDoubtIsNotMissedBetweenTwoAnswers(t *testing.T) {
 	playOn(t, config{sites: []int{3, 3, 3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
 		s.movesOnUnheard()
 		s.faults = nil // the site stays off
-		unasked := lose[site.Locate](s, to("c"))
+		unasked := lose[directory.Locate](s, to("c"))
 		for _, at := range []cluster.Site{"a", "c", "d"} {
 			s.command(at, ledger.LoseSite{Site: "b"})
 		}

@@ -13,8 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 var adminKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -62,8 +62,8 @@ func TestNoNodesWordLosesASiteWithoutAnAdminsSignature(t *testing.T) {
 		for _, proof := range []cluster.Proof{{}, {1}, cluster.ProveLoss(adminKey, "d")} {
 			liar.post(func() {
 				for _, n := range slices.Concat(s.site("a"), s.site("b")) {
-					liar.agent.Send(n.name, site.Lost{Proof: proof})
-					liar.agent.Send(n.name, site.Proven{Site: "a", Proof: proof})
+					liar.agent.Send(n.name, directory.Lost{Proof: proof})
+					liar.agent.Send(n.name, directory.Proven{Site: "a", Proof: proof})
 				}
 			})
 			s.keepsWriting(soon)

@@ -10,10 +10,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -299,8 +299,8 @@ func TestOneSitesWordOfALossIsNotTakenIfAnotherDeniesIt(t *testing.T) {
 		for range 10 {
 			liar.post(func() {
 				for _, n := range slices.Concat(s.site("a"), s.site("b")) {
-					liar.agent.Send(n.name, site.Lost{})
-					liar.agent.Send(n.name, site.ListNames{Lost: []cluster.Site{"a", "b"}})
+					liar.agent.Send(n.name, directory.Lost{})
+					liar.agent.Send(n.name, directory.ListNames{Lost: []cluster.Site{"a", "b"}})
 				}
 			})
 			s.keepsWriting(time.Second)

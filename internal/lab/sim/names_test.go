@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 func (w *world) rosterOf(sites ...cluster.Site) *cluster.Roster {
@@ -113,7 +113,7 @@ func TestNamesStayUniqueWhenTheOnlyRegistrarThatHeardIsLost(t *testing.T) {
 		for i := 0; !slices.Equal(s.node("a/1").daemon.agent.State().Registrars(name), []cluster.Site{"c", "b"}) || name == ""; i++ {
 			name = fmt.Sprint("name", i)
 		}
-		lose[site.Notice](s, to("b"))
+		lose[directory.Notice](s, to("b"))
 		first := s.create(name, "a")
 		s.until("the name is granted", soon, first.exists)
 		s.writeOff("c/1", "c/2", "c/3")
@@ -130,7 +130,9 @@ func TestNamesStayUniqueWhenTheOnlyRegistrarThatHeardIsLost(t *testing.T) {
 
 func (s stage) find(from *node, name string) (host cluster.Node, err error) {
 	d, done := from.daemon, false
-	d.post(func() { d.agent.Find(name, func(n cluster.Node, failure error) { host, err, done = n, failure, true }) })
+	d.post(func() {
+		d.agent.Directory().Find(name, func(n cluster.Node, failure error) { host, err, done = n, failure, true })
+	})
 	s.until("the search ends", 2*soon, func() bool { return done })
 	return host, err
 }
@@ -157,11 +159,11 @@ func TestSearchTroublesOnlyTheSitesThatShouldKnow(t *testing.T) {
 		registrars := s.node("a/1").daemon.agent.State().Registrars(s.d.name)
 		informed := append(slices.Clone(registrars), "a")
 		seeker := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(informed, n.site) })]
-		asked := see[site.Locate](s, func(p packet) bool { return !slices.Contains(informed, p.to.site) })
+		asked := see[directory.Locate](s, func(p packet) bool { return !slices.Contains(informed, p.to.site) })
 
 		cut := s.cut("a", "", bothWays)
 		_, err := s.find(seeker, s.d.name)
-		require.ErrorIs(s, err, site.ErrUnreachable)
+		require.ErrorIs(s, err, directory.ErrUnreachable)
 		require.ErrorContains(s, err, "last seen at site a")
 		require.Empty(s, asked.packets)
 		cut.heal()
@@ -216,7 +218,7 @@ func TestANodeThatLagsDeniesNoDesktop(t *testing.T) {
 		s.run(500 * time.Millisecond)
 		require.True(s, behind.daemon.agent.Current())
 		_, err := s.find(behind, "bob")
-		require.ErrorIs(s, err, site.ErrUnreachable)
+		require.ErrorIs(s, err, directory.ErrUnreachable)
 		cut.heal()
 	})
 }

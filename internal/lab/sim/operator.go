@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 const operatorRetry = 150 * time.Millisecond
@@ -40,7 +40,7 @@ func (o *order) try() {
 		return
 	}
 	o.ask(pick(w, w.nodes...), func(d *daemon, answered func()) {
-		d.agent.Find(o.name, func(host cluster.Node, err error) {
+		d.agent.Directory().Find(o.name, func(host cluster.Node, err error) {
 			if answered(); err != nil {
 				o.answer(err)
 			} else {
@@ -79,7 +79,7 @@ func (o *order) ask(n *node, call func(d *daemon, answered func())) {
 }
 
 func (o *order) answer(err error) {
-	for _, passing := range []error{ledger.ErrBusy, ledger.ErrNotHere, ledger.ErrUncertain, ledger.ErrDegraded, site.ErrUnreachable} {
+	for _, passing := range []error{ledger.ErrBusy, ledger.ErrNotHere, ledger.ErrUncertain, ledger.ErrDegraded, directory.ErrUnreachable} {
 		if errors.Is(err, passing) {
 			o.w.after(operatorRetry, o.try)
 			return

@@ -42,7 +42,7 @@ func TestAForcedLedgerThatMayGiveWayDisownsNoDesktop(t *testing.T) {
 		stale.trouble.declaredLost, stale.trouble.forked = true, true
 		s.recoverAt("a/3")
 		s.run(2 * soon)
-		require.True(s, stale.daemon.agent.ReviewAwaitsNode(), "or the alarm blames the other sites")
+		require.True(s, stale.daemon.agent.Directory().ReviewAwaitsNode(), "or the alarm blames the other sites")
 		cut.heal()
 		s.until("the forced ledger gives way", 2*soon, func() bool { return stale.daemon.dead })
 		for _, other := range []cluster.Node{"b/1", "c/1"} {

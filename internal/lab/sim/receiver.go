@@ -54,7 +54,7 @@ func (o offer) arrive(at *daemon, from cluster.Node) {
 	if !at.agent.Current() {
 		return
 	}
-	at.agent.Greeted(from, o.Sighting)
+	at.agent.Directory().Greeted(from, o.Sighting)
 	at.agent.Propose(ledger.Keep(o), func(err error) {
 		// The keeper stays for as long as the node that the move names is being filled. A real receiver has the sender ask again too.
 		if rec := at.agent.State().Desktop(o.Name); err == nil && (o.On == "" || o.On == rec.Host.Node) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -58,7 +59,7 @@ func (w *world) finish() {
 	spoke, last := w.now, packet{}
 	defer w.net.listen(func(p packet) bool {
 		switch p.msg.(type) {
-		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, site.Lost:
+		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, directory.Lost:
 		default:
 			spoke, last = w.now, p
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -106,9 +106,11 @@ func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
 				require.False(s, s.opens(token))
 				var refusal error
 				d := s.node("a/2").daemon
-				d.post(func() { d.agent.Vouch(s.d.name, token, func(_ site.Located, err error) { refusal = err }) })
+				d.post(func() {
+					d.agent.Directory().Vouch(s.d.name, token, func(_ directory.Located, err error) { refusal = err })
+				})
 				s.until("the search ends", 2*soon, func() bool { return refusal != nil })
-				require.ErrorIs(s, refusal, site.ErrUnreachable)
+				require.ErrorIs(s, refusal, directory.ErrUnreachable)
 
 				token = wayIn(s, token, registrar)
 				s.until("the user is let in", 2*soon, func() bool { return s.opens(token) })

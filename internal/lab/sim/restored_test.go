@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // checkpoints copies the desktop ahead until each node of its standby at b has a new checkpoint.
@@ -138,7 +138,7 @@ func TestASiteThatIsRestoredBeforeARegistrarHasHeardOfAMoveHarmsNoOther(t *testi
 		s.rest()
 		s.doubtful = true
 		backups := s.backups()
-		news := lose[site.Notice](s)
+		news := lose[directory.Notice](s)
 		s.d.move("c")
 		s.until("it has moved", soon, func() bool { return s.d.record.Site == "c" })
 		s.powerCut("a", func(n *node) { n.fs = backups[n] })
@@ -252,7 +252,7 @@ func TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite(t *testing.T) {
 		if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
 			s.checkpoints()
 		}
-		tuesday, deaf := s.backups(), lose[site.NameList](s)
+		tuesday, deaf := s.backups(), lose[directory.NameList](s)
 		clear(s.listings)
 		monday()
 		deaf.stop()

@@ -13,8 +13,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // A saga is a random history of one desktop whose whole sites are backed up and restored, and the judge of its checkpoints.
@@ -85,7 +85,7 @@ func (g *saga) restore() {
 	}
 	clear(g.listings)
 	if g.chance(0.5) { // so that it boots before the review has shown anything
-		defer lose[site.NameList](g.stage).stop()
+		defer lose[directory.NameList](g.stage).stop()
 	}
 	b.restore()
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/access"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -111,7 +111,7 @@ func TestASourceInDoubtRefusesNoTokenThatWasIssuedAtTheDestination(t *testing.T)
 	play(t, func(s stage) {
 		s.stormy = true
 		lose[handoff.Verdict](s, to("a"))
-		lose[site.Notice](s, to("a"))
+		lose[directory.Notice](s, to("a"))
 		s.d.move("b")
 		s.runsOn("b", soon)
 		s.until("site b has closed the attempt", soon, func() bool { return s.record("b/1").InUse() })
@@ -121,8 +121,8 @@ func TestASourceInDoubtRefusesNoTokenThatWasIssuedAtTheDestination(t *testing.T)
 		require.NotNil(s, source.Attempt)
 		d := s.node(source.Host.Node).daemon
 		require.ErrorIs(s, d.agent.State().CheckToken(source.Host.Node, s.d.name, id, wall(s.now)), ledger.ErrUndecided)
-		var found *site.Located
-		d.post(func() { d.agent.Vouch(s.d.name, id, func(l site.Located, _ error) { found = &l }) })
+		var found *directory.Located
+		d.post(func() { d.agent.Directory().Vouch(s.d.name, id, func(l directory.Located, _ error) { found = &l }) })
 		s.until("the search ends", 2*soon, func() bool { return found != nil })
 		require.Equal(s, ledger.Welcome, found.Standing)
 	})
@@ -145,12 +145,12 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 			other.agent.Propose(ledger.SetUser{Name: s.d.name, User: "ann", Tokens: []ledger.Token{{ID: id}}}, func(error) { issued = true })
 		})
 		s.until("the token is issued", soon, func() bool { return issued })
-		var found *site.Located
+		var found *directory.Located
 		var verdict error
 		d := host.daemon
 		d.post(func() {
 			verdict = d.agent.Access().CheckToken(s.d.name, id)
-			d.agent.Vouch(s.d.name, id, func(l site.Located, _ error) { found = &l })
+			d.agent.Directory().Vouch(s.d.name, id, func(l directory.Located, _ error) { found = &l })
 		})
 		s.run(300 * time.Millisecond)
 		lag.heal()

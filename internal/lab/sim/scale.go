@@ -200,7 +200,7 @@ func (c *city) search(cutOff cluster.Site) RoundTrips {
 		started++
 		n.daemon.later(c.between(0, searchesFor), func() {
 			began := c.now
-			n.daemon.agent.Find(d.name, func(host cluster.Node, err error) {
+			n.daemon.agent.Directory().Find(d.name, func(host cluster.Node, err error) {
 				if c.must(err); host != d.record.Host.Node {
 					c.failf("%s found %s on %s, and it runs on %s", n, d.name, host, d.record.Host.Node)
 				}

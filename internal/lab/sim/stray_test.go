@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 )
 
 // undoesTuesday restores the desktop's site to Monday, and returns the backups of the history that this undoes.
@@ -19,7 +19,7 @@ func (s stage) undoesTuesday(restarts int) (tuesday map[*node]*memfs.FS) {
 	if s.chance(0.5) { // so that the review lifts the epochs, but only after the boot
 		s.checkpoints()
 	}
-	tuesday, deaf := s.backups(), lose[site.NameList](s)
+	tuesday, deaf := s.backups(), lose[directory.NameList](s)
 	clear(s.listings)
 	monday()
 	deaf.stop()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -32,7 +33,7 @@ func (s stage) evictsAt(at cluster.Site) (may bool) {
 	keeper := s.node(s.record(s.site(at)[0].name).Host.Node).daemon
 	keeper.post(func() {
 		rec := keeper.agent.State().Desktop(s.d.name)
-		keeper.agent.Vouch(rec.Name, pki.TokenID{}, func(l site.Located, err error) {
+		keeper.agent.Directory().Vouch(rec.Name, pki.TokenID{}, func(l directory.Located, err error) {
 			var c ledger.Discard
 			if c, may = l.Eviction(rec); may && err == nil {
 				keeper.agent.Propose(c, s.must)
@@ -69,7 +70,7 @@ func TestAnEvictionAfterARestoreDropsNoLaterCheckpoint(t *testing.T) {
 func TestAStandbyIsNotEvictedWhileItsDesktopsSiteMayHaveBeenRestored(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		s.checkpoints()
-		deaf := lose[site.NameList](s)
+		deaf := lose[directory.NameList](s)
 		s.reboots(func(*node) {})
 		require.False(s, s.evicts())
 		deaf.stop()
@@ -109,7 +110,7 @@ func TestARestoredDesktopGetsNewCheckpointsThoughItsEpochHasGoneBack(t *testing.
 			s.reboots(func(*node) {})
 		}
 		s.checkpoints()
-		deaf := lose[site.NameList](s)
+		deaf := lose[directory.NameList](s)
 		restore()
 		deaf.stop()
 		s.checkpoints()

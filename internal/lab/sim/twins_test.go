@@ -8,14 +8,14 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // restoresBlindly restores site a so that no review sees anything, as in protocol version 2.
 func (s stage) restoresBlindly(backups map[*node]*memfs.FS) {
 	defer s.net.listen(func(p packet) bool {
-		if list, ok := p.msg.(site.NameList); ok && len(list.Roll) > 0 {
+		if list, ok := p.msg.(directory.NameList); ok && len(list.Roll) > 0 {
 			list.Roll = nil
 			s.after(0, func() { s.node(p.from.Node).daemon.send(p.to.name, list) })
 			return true

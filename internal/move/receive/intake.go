@@ -136,7 +136,7 @@ func (in *intake) place(ctx context.Context, placed func()) (_ cluster.Node, err
 
 func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 	h, record := in.hello, in.Site.Record(in.name)
-	in.Site.Do(func() { in.Site.Agent.Greeted(in.from, h.Sighting) })
+	in.Site.Do(func() { in.Site.Agent.Directory().Greeted(in.from, h.Sighting) })
 	known := record.Presence == ledger.Away && record.Spec.Equal(h.Spec) && len(record.Replicas) > 0
 	if h.Worth < ledger.Coming {
 		var live bool

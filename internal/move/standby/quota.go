@@ -12,8 +12,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -125,7 +125,9 @@ func (s *Shelf) discards(ctx context.Context, holdings []holding) []*ledger.Disc
 	searches.SetLimit(maxSearches)
 	for i, h := range holdings {
 		searches.Go(func() error {
-			at, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(site.Located, error)) { s.cfg.Site.Agent.Vouch(h.record.Name, pki.TokenID{}, done) })
+			at, err := loop.Await(ctx, s.cfg.Site.Real, func(done func(directory.Located, error)) {
+				s.cfg.Site.Agent.Directory().Vouch(h.record.Name, pki.TokenID{}, done)
+			})
 			if c, may := at.Eviction(h.record); err == nil && may {
 				found[i] = &c
 			}

@@ -1,4 +1,4 @@
-package site
+package directory
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ type (
 // A report is other sites' word that a site has been declared lost (N3, R4). Acting on it cannot be undone, so it takes an admin's proof.
 // While some admin's credential cannot give one, it takes two sites, or one that nobody denies.
 type report struct {
-	*standing
+	*Standing
 	about cluster.Site
 	by    []cluster.Site
 	nonce uint64
@@ -35,89 +35,89 @@ type report struct {
 }
 
 // heardLost takes a node's word that a site, which may be this one, is lost. The proof may be empty.
-func (s *standing) heardLost(about cluster.Site, from cluster.Node, proof cluster.Proof) {
-	if s.agent.ledger.LostSites[about] {
+func (s *Standing) heardLost(about cluster.Site, from cluster.Node, proof cluster.Proof) {
+	if s.node.State().LostSites[about] {
 		return
 	}
 	r := s.reports[about]
 	if r == nil {
-		r = &report{standing: s, about: about, nonce: s.agent.cfg.Rand.Uint64() | 1, due: s.agent.now().Add(askFor)}
+		r = &report{Standing: s, about: about, nonce: s.node.Rand.Uint64() | 1, due: s.node.Now().Add(askFor)}
 		s.reports[about] = r
-		s.agent.cfg.Loop.After(0, r.check)
-		s.agent.cfg.Loop.After(2*tellEvery, r.expire)
+		s.node.Loop.After(0, r.check)
+		s.node.Loop.After(2*tellEvery, r.expire)
 	}
-	if r.heard = s.agent.now(); !slices.Contains(r.by, from.Site()) {
+	if r.heard = s.node.Now(); !slices.Contains(r.by, from.Site()) {
 		r.by = append(r.by, from.Site())
 	}
 	switch {
 	case r.believed:
-	case s.agent.cfg.Roster.Proves(proof, about):
+	case s.node.Roster.Proves(proof, about):
 		r.proof = proof
 		r.believe()
-	case s.agent.cfg.Roster.Emptied(about), len(r.by) > 1 && !r.needsProof():
+	case s.node.Roster.Emptied(about), len(r.by) > 1 && !r.needsProof():
 		r.believe()
-	case about != s.agent.site() && proof == cluster.Proof{}:
-		s.agent.Send(from, Prove{about})
+	case about != s.node.Site() && proof == cluster.Proof{}:
+		s.node.Send(from, Prove{about})
 	}
 }
 
-func (s *standing) prove(to cluster.Node, site cluster.Site) {
-	if proof, ok := s.agent.ledger.LossProofs[site]; ok {
-		s.agent.Send(to, Proven{site, proof})
+func (s *Standing) prove(to cluster.Node, site cluster.Site) {
+	if proof, ok := s.node.State().LossProofs[site]; ok {
+		s.node.Send(to, Proven{site, proof})
 	}
 }
 
 // missed reports whether any of the sites that another has lost is gone from the roster, and not yet lost here.
 // Nothing but a name sync would tell of it again, so that must not end yet.
-func (s *standing) missed(lost []cluster.Site) bool {
+func (s *Standing) missed(lost []cluster.Site) bool {
 	return slices.ContainsFunc(lost, func(site cluster.Site) bool {
-		return s.agent.cfg.Roster.Emptied(site) && !s.agent.ledger.LostSites[site]
+		return s.node.Roster.Emptied(site) && !s.node.State().LostSites[site]
 	})
 }
 
-func (r *report) needsProof() bool { return r.agent.cfg.Roster.NeedsProof(r.agent.cfg.Loop.Wall()) }
+func (r *report) needsProof() bool { return r.node.Roster.NeedsProof(r.node.Loop.Wall()) }
 
 // expire keeps a report that is repeated and undecided, since that holds back the lease of a node that was away. Its roster may lack the key.
 func (r *report) expire() {
-	if r.denied || r.believed || r.agent.now().Sub(r.heard) > tellEvery {
+	if r.denied || r.believed || r.node.Now().Sub(r.heard) > tellEvery {
 		delete(r.reports, r.about)
 	} else {
-		r.agent.cfg.Loop.After(tellEvery, r.expire)
+		r.node.Loop.After(tellEvery, r.expire)
 	}
 }
 
 // check asks those who could deny the report: the site that it is about, or if that is this one, the rest.
 func (r *report) check() {
 	witnesses := []cluster.Site{r.about}
-	if r.about == r.agent.site() {
+	if r.about == r.node.Site() {
 		witnesses = slices.DeleteFunc(r.others(), func(site cluster.Site) bool { return slices.Contains(r.by, site) })
 	}
 	switch {
 	case r.denied || r.believed || r.needsProof():
-	case r.agent.now() >= r.due || len(witnesses) == 0:
+	case r.node.Now() >= r.due || len(witnesses) == 0:
 		r.believe()
 	default:
 		r.askSome(witnesses, r.nonce)
-		r.agent.cfg.Loop.After(askRepeat, r.check)
+		r.node.Loop.After(askRepeat, r.check)
 	}
 }
 
 func (r *report) believe() {
-	if r.believed = true; r.about == r.agent.site() {
+	if r.believed = true; r.about == r.node.Site() {
 		r.siteLost(r.by[0])
 		return
 	}
 	var c ledger.Command
 	switch {
-	case r.agent.ledger.Guarded() && r.proof != cluster.Proof{}:
-		c = ledger.LoseSilentSite{Site: r.about, Look: r.agent.Look(), Proof: r.proof}
-	case r.agent.cfg.Roster.Emptied(r.about) && (r.agent.ledger.Guarded() || !r.agent.ledger.WaitsFor(r.about)): // also in a new ledger, which is in the first version
+	case r.node.State().Guarded() && r.proof != cluster.Proof{}:
+		c = ledger.LoseSilentSite{Site: r.about, Look: r.daemon.Look(), Proof: r.proof}
+	case r.node.Roster.Emptied(r.about) && (r.node.State().Guarded() || !r.node.State().WaitsFor(r.about)): // also in a new ledger, which is in the first version
 		c = ledger.LoseSite{Site: r.about}
-	case r.agent.ledger.MayHearOf(r.about):
+	case r.node.State().MayHearOf(r.about):
 		c = ledger.LoseSite{Site: r.about, Hearsay: true}
 	default:
 		return
 	}
 	event := ledger.Event{Action: ledger.ActionSiteLost, Subject: string(r.about), Detail: "as an operator had told site " + string(r.by[0])}
-	r.agent.Propose(ledger.Order{Command: c, Event: event}, nil)
+	r.node.Propose(ledger.Order{Command: c, Event: event}, nil)
 }

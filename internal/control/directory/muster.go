@@ -1,4 +1,4 @@
-package site
+package directory
 
 import (
 	"maps"
@@ -20,7 +20,7 @@ const (
 // The lost site will never tell of a move or an erasure, and the operator's command reaches only the sites that answer it.
 // Every node keeps the list, and the leader asks.
 type muster struct {
-	agent   *Agent
+	node    *port.Node
 	alarm   *loop.Alarm
 	search  uint64
 	lost    int // sites, when it began
@@ -29,11 +29,11 @@ type muster struct {
 }
 
 func (m *muster) follow() {
-	if m.lost == len(m.agent.ledger.LostSites) {
+	if m.lost == len(m.node.State().LostSites) {
 		return
 	}
-	m.lost, m.search, m.pending = len(m.agent.ledger.LostSites), m.agent.cfg.Rand.Uint64()|1, map[string]bool{}
-	for name, d := range m.agent.ledger.Desktops {
+	m.lost, m.search, m.pending = len(m.node.State().LostSites), m.node.Rand.Uint64()|1, map[string]bool{}
+	for name, d := range m.node.State().Desktops {
 		if d.Presence == ledger.Away && len(d.Replicas) > 0 {
 			m.pending[name] = true
 		}
@@ -42,29 +42,29 @@ func (m *muster) follow() {
 }
 
 func (m *muster) ask() {
-	if len(m.pending) == 0 || m.agent.joined == 0 {
+	if len(m.pending) == 0 || m.node.Joined() == 0 {
 		return
 	}
 	m.alarm.In(musterEvery)
-	if _, leading := m.agent.member.Leading(); !leading {
+	if !m.node.Leading() {
 		return
 	}
 	names := slices.Sorted(maps.Keys(m.pending))
 	for range min(len(names), maxMustered) {
 		m.turn++
 		name := names[m.turn%len(names)]
-		m.agent.node.SendSite(m.agent.ledger.Registrar(name), m.agent.cfg.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.agent.cfg.Self.Node, Name: name})
+		m.node.SendSite(m.node.State().Registrar(name), m.node.Rand.IntN(1<<16), Locate{Search: m.search, Seeker: m.node.Self.Node, Name: name})
 	}
 }
 
 func (m *muster) answered(by cluster.Site, l Located) {
-	if synced := l.Grants && l.View == m.agent.ledger.Directory.View; !m.pending[l.Name] || by != m.agent.ledger.Registrar(l.Name) || !synced {
+	if synced := l.Grants && l.View == m.node.State().Directory.View; !m.pending[l.Name] || by != m.node.State().Registrar(l.Name) || !synced {
 		return
 	}
-	rec := m.agent.ledger.Desktop(l.Name)
-	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.agent.site() || l.Epoch <= rec.Epoch {
+	rec := m.node.State().Desktop(l.Name)
+	if rec.Presence != ledger.Away || rec.Recovery != nil || l.ID != rec.Spec.ID || l.Site == m.node.Site() || l.Epoch <= rec.Epoch {
 		delete(m.pending, l.Name)
 	} else {
-		port.ProposeOnce(m.agent.node, ledger.Learn{Sighting: l.Sighting}, nil)
+		port.ProposeOnce(m.node, ledger.Learn{Sighting: l.Sighting}, nil)
 	}
 }

@@ -1,4 +1,4 @@
-package site
+package directory
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -74,38 +75,38 @@ type (
 	}
 )
 
-func (a *Agent) locate(q Locate) Located {
-	rec := a.ledger.Desktop(q.Name)
-	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: a.ledger.Exists(rec), View: a.ledger.Directory.View, Unsettled: a.ledger.ComingFromLost(rec)}
-	l.Grants = a.ledger.Grants(q.Name)
+func (d *Directory) locate(q Locate) Located {
+	rec := d.node.State().Desktop(q.Name)
+	l := Located{Search: q.Search, Sighting: rec.Sighting(), Exists: d.node.State().Exists(rec), View: d.node.State().Directory.View, Unsettled: d.node.State().ComingFromLost(rec)}
+	l.Grants = d.node.State().Grants(q.Name)
 	if rec.Presence != ledger.Resident {
-		l.Registrar = a.ledger.Directory.Founded && slices.Contains(a.ledger.Registrars(q.Name), a.site())
-		l.Final = !l.Exists && a.ledger.Grants(q.Name)
+		l.Registrar = d.node.State().Directory.Founded && slices.Contains(d.node.State().Registrars(q.Name), d.node.Site())
+		l.Final = !l.Exists && d.node.State().Grants(q.Name)
 		return l
 	}
-	if rec.Undecided(q.Token) || a.ledger.Suspends(rec, q.Token) { // so the search goes on, until a verdict or a registrar's answer has come
+	if rec.Undecided(q.Token) || d.node.State().Suspends(rec, q.Token) { // so the search goes on, until a verdict or a registrar's answer has come
 		return l
 	}
-	l.Standing, l.Hostless = rec.Standing(q.Token), !a.ledger.Live(rec.Host) || rec.Revoked || !rec.Started
+	l.Standing, l.Hostless = rec.Standing(q.Token), !d.node.State().Live(rec.Host) || rec.Revoked || !rec.Started
 	l.Held, l.Descent, l.Resumptions = rec.Held, rec.Descent(), rec.Resumptions
-	if l.Node = rec.Host.Node; !a.ledger.Live(rec.Host) {
-		l.Node = a.cfg.Self.Node
+	if l.Node = rec.Host.Node; !d.node.State().Live(rec.Host) {
+		l.Node = d.node.Self.Node
 	}
 	return l
 }
 
 // sought says that there is no such desktop only from a fresh ledger, since the seeker may just have been told of it.
-func (a *Agent) sought(q Locate) {
+func (d *Directory) sought(q Locate) {
 	switch {
-	case !a.Current():
-	case a.locate(q).denies(q):
-		a.refresh(func(fresh bool) {
+	case !d.node.Current():
+	case d.locate(q).denies(q):
+		d.port.Refresh(func(fresh bool) {
 			if fresh {
-				a.answer(q)
+				d.answer(q)
 			}
 		})
 	default:
-		a.answer(q)
+		d.answer(q)
 	}
 }
 
@@ -114,18 +115,19 @@ func (l Located) denies(q Locate) bool {
 	return l.Final || q.Twin != 0 || l.Node != "" && !q.Token.IsOperator() && l.Standing == ledger.Stranger
 }
 
-func (a *Agent) answer(q Locate) {
-	l := a.locate(q)
-	l.Exit, l.Contests = a.exitFor(q)
-	if a.Send(q.Seeker, l); l.Exists && l.Site != a.site() && l.Epoch > q.After {
+func (d *Directory) answer(q Locate) {
+	l := d.locate(q)
+	l.Exit, l.Contests = d.exitFor(q)
+	if d.node.Send(q.Seeker, l); l.Exists && l.Site != d.node.Site() && l.Epoch > q.After {
 		q.After = l.Epoch
-		a.node.SendSite(l.Site, a.cfg.Rand.IntN(1<<16), q)
+		d.node.SendSite(l.Site, d.node.Rand.IntN(1<<16), q)
 	}
 }
 
 // A search follows the sightings of a desktop, the highest epoch first, to the site that owns it.
 type search struct {
-	agent      *Agent
+	node       *port.Node
+	directory  *Directory
 	query      Locate
 	done       func(Located, error)
 	registrars []cluster.Site
@@ -136,55 +138,55 @@ type search struct {
 
 // Find calls done with the node that answers for a desktop: its host, or while that is down, another node of its site.
 // It asks the name's registrars and the site that this one last heard of, all at once.
-func (a *Agent) Find(name string, done func(cluster.Node, error)) {
-	a.Vouch(name, pki.TokenID{}, func(l Located, err error) { done(l.Node, err) })
+func (d *Directory) Find(name string, done func(cluster.Node, error)) {
+	d.Vouch(name, pki.TokenID{}, func(l Located, err error) { done(l.Node, err) })
 }
 
 // Vouch is Find, and also learns what the desktop's record says of a user's token.
-func (a *Agent) Vouch(name string, token pki.TokenID, done func(Located, error)) {
-	query := Locate{Search: a.cfg.Rand.Uint64(), Seeker: a.cfg.Self.Node, Name: name, Token: token}
-	latest := a.locate(query)
-	if latest.Node != "" && a.Current() && !latest.denies(query) {
+func (d *Directory) Vouch(name string, token pki.TokenID, done func(Located, error)) {
+	query := Locate{Search: d.node.Rand.Uint64(), Seeker: d.node.Self.Node, Name: name, Token: token}
+	latest := d.locate(query)
+	if latest.Node != "" && d.node.Current() && !latest.denies(query) {
 		done(latest, nil)
 		return
 	}
-	s := &search{agent: a, query: query, done: done, latest: latest, registrars: a.ledger.Registrars(name)}
-	a.searches[query.Search] = s
+	s := &search{node: d.node, directory: d, query: query, done: done, latest: latest, registrars: d.node.State().Registrars(name)}
+	d.searches[query.Search] = s
 	s.repeat()
 }
 
 func (s *search) repeat() {
 	sites := s.registrars
 	switch s.turn++; {
-	case s.agent.searches[s.query.Search] != s:
+	case s.directory.searches[s.query.Search] != s:
 		return
 	case s.turn > giveUpAfter && s.latest.Exists:
 		s.end(Located{}, fmt.Errorf("desktop %s was last seen at site %s, which %w", s.query.Name, s.latest.Site, ErrUnreachable))
 		return
 	case s.turn > giveUpAfter:
-		s.end(Located{}, fmt.Errorf("no site that answered has desktop %s, and site %s, which would know of it, %w", s.query.Name, s.agent.ledger.Registrar(s.query.Name), ErrUnreachable))
+		s.end(Located{}, fmt.Errorf("no site that answered has desktop %s, and site %s, which would know of it, %w", s.query.Name, s.node.State().Registrar(s.query.Name), ErrUnreachable))
 		return
 	case s.turn%askAllAfter == 0 && !s.informed:
-		sites = s.agent.cfg.Roster.Sites()
+		sites = s.node.Roster.Sites()
 	case s.latest.Exists && !slices.Contains(sites, s.latest.Site):
 		sites = append(slices.Clip(sites), s.latest.Site)
 	}
 	for _, site := range sites {
-		s.agent.node.SendSite(site, s.turn+int(s.query.Search>>48), s.query)
+		s.node.SendSite(site, s.turn+int(s.query.Search>>48), s.query)
 	}
-	s.agent.cfg.Loop.After(locateRepeat*time.Duration(1+len(s.agent.searches)/fewSearches), s.repeat)
+	s.node.Loop.After(locateRepeat*time.Duration(1+len(s.directory.searches)/fewSearches), s.repeat)
 }
 
 func (s *search) answered(l Located) {
 	s.informed = s.informed || l.Registrar
 	switch {
 	case l.Epoch < s.latest.Epoch:
-		s.agent.correct(l.Node, l.Sighting, s.latest.Sighting)
+		s.directory.correct(l.Node, l.Sighting, s.latest.Sighting)
 	case l.Node != "":
 		s.end(l, nil)
 	case l.Final && !l.Deleted && l.Site == ledger.Nowhere:
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site has forgotten it or lost its replicas: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound))
-	case l.Final && !l.Deleted && s.agent.ledger.LostSites[l.Site]:
+	case l.Final && !l.Deleted && s.node.State().LostSites[l.Site]:
 		s.end(Located{}, fmt.Errorf("desktop %s %w unless it is recovered, since its site %s was %w: see 'driftdesk desktop recover'", s.query.Name, ErrNotFound, l.Site, ledger.ErrLost))
 	case l.Final:
 		s.end(Located{}, fmt.Errorf("desktop %s %w", s.query.Name, ErrNotFound))
@@ -194,7 +196,7 @@ func (s *search) answered(l Located) {
 }
 
 func (s *search) end(l Located, err error) {
-	delete(s.agent.searches, s.query.Search)
+	delete(s.directory.searches, s.query.Search)
 	s.done(l, err)
 }
 

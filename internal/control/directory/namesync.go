@@ -1,4 +1,4 @@
-package site
+package directory
 
 import (
 	"errors"
@@ -41,12 +41,14 @@ type (
 
 // A nameSync is the reading of other sites' rolls. Every node keeps the alarm, and the leader asks.
 type nameSync struct {
-	agent *Agent
-	alarm *loop.Alarm
-	view  uint64
-	round uint64 // of the review
-	began clock.Time
-	parts map[cluster.Site]*rollCall // nil while there is no name sync
+	node        *port.Node
+	standing    *Standing
+	revocations Revocations
+	alarm       *loop.Alarm
+	view        uint64
+	round       uint64 // of the review
+	began       clock.Time
+	parts       map[cluster.Site]*rollCall // nil while there is no name sync
 }
 
 type rollCall struct {
@@ -58,25 +60,25 @@ type rollCall struct {
 
 // follow starts a name sync that the ledger has begun, and forgets one that it has ended.
 func (m *nameSync) follow() {
-	switch dir := m.agent.ledger.Directory; {
+	switch dir := m.node.State().Directory; {
 	case len(dir.Awaited) == 0:
 		m.parts = nil
 	case m.parts == nil || m.view != dir.View || m.round != dir.Review.Round:
-		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.agent.now(), map[cluster.Site]*rollCall{}
+		m.view, m.round, m.began, m.parts = dir.View, dir.Review.Round, m.node.Now(), map[cluster.Site]*rollCall{}
 		m.alarm.In(0)
 	}
 }
 
 func (m *nameSync) repeat() {
-	if m.parts == nil || m.agent.joined == 0 {
+	if m.parts == nil || m.node.Joined() == 0 {
 		return
 	}
-	if _, leading := m.agent.member.Leading(); leading && !m.agent.ReviewAwaitsNode() {
-		for _, site := range m.agent.ledger.Directory.Awaited {
+	if m.node.Leading() && !m.awaitsNode() {
+		for _, site := range m.node.State().Directory.Awaited {
 			m.ask(site)
 		}
 	}
-	m.alarm.In(port.BackOff(m.agent.now().Sub(m.began)))
+	m.alarm.In(port.BackOff(m.node.Now().Sub(m.began)))
 }
 
 func (m *nameSync) ask(site cluster.Site) {
@@ -84,35 +86,35 @@ func (m *nameSync) ask(site cluster.Site) {
 		m.parts[site] = &rollCall{}
 	}
 	if call := m.parts[site]; !call.proposing {
-		m.agent.node.SendSite(site, m.agent.cfg.Rand.IntN(1<<16), ListNames{m.view, call.after, m.agent.ledger.Lost(), m.round, call.recall.Asking()})
+		m.node.SendSite(site, m.node.Rand.IntN(1<<16), ListNames{m.view, call.after, m.node.State().Lost(), m.round, call.recall.Asking()})
 	}
 }
 
 func (m *nameSync) asked(from cluster.Node, q ListNames) {
-	if !m.agent.Current() {
+	if !m.node.Current() {
 		return
 	}
 	m.hearOfLosses(from, q.Lost)
-	answer := NameList{ListNames: ListNames{m.agent.ledger.Directory.View, q.After, m.agent.ledger.Lost(), q.Review, q.Recall}}
-	if q.View == answer.View && !m.agent.ledger.Settling() && (q.Review == 0 || !m.agent.ledger.Expecting(from.Site())) {
-		answer.Roll = m.agent.ledger.Roll(from.Site(), q.After, maxRoll, q.Review != 0)
-		answer.Revocations = m.agent.guard.Answer(q.Recall)
+	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall}}
+	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
+		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
+		answer.Revocations = m.revocations.Answer(q.Recall)
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
-	m.agent.Send(from, answer)
+	m.node.Send(from, answer)
 }
 
 func (m *nameSync) hearOfLosses(from cluster.Node, lost []cluster.Site) {
 	for _, site := range lost {
-		if site != m.agent.site() {
-			m.agent.standing.heardLost(site, from, cluster.Proof{})
+		if site != m.node.Site() {
+			m.standing.heardLost(site, from, cluster.Proof{})
 		}
 	}
 }
 
 func (m *nameSync) answered(from cluster.Node, msg NameList) {
-	if m.hearOfLosses(from, msg.Lost); m.agent.standing.missed(msg.Lost) {
+	if m.hearOfLosses(from, msg.Lost); m.standing.missed(msg.Lost) {
 		return
 	}
 	site := from.Site()
@@ -127,15 +129,15 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 
 // enrol records a part of a site's roll and revocations, and asks for the next.
 func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting, revocations []ledger.Revocation) {
-	m.agent.guard.Recalled(revocations)
+	m.revocations.Recalled(revocations)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
 	if c.Review != 0 {
-		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.agent.ledger.Concerns(site, seen) })
+		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
 	}
 	call.proposing = true
-	m.agent.Propose(c, func(err error) {
+	m.node.Propose(c, func(err error) {
 		busy := c.Review != 0 && errors.Is(err, ledger.ErrBusy)
 		switch call.proposing = false; {
 		case err != nil && !busy, m.parts[site] != call:
@@ -151,13 +153,15 @@ func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighti
 }
 
 // SyncingNames returns for how long this node has known of a name sync that has not ended.
-func (a *Agent) SyncingNames() time.Duration {
-	if a.nameSync.parts == nil {
+func (d *Directory) SyncingNames() time.Duration {
+	if d.nameSync.parts == nil {
 		return 0
 	}
-	return a.now().Sub(a.nameSync.began)
+	return d.node.Now().Sub(d.nameSync.began)
 }
 
 // ReviewAwaitsNode reports whether a review is put off until the site has a second node.
 // A forced ledger that may yet give way must tell other sites nothing, and a review ends in that.
-func (a *Agent) ReviewAwaitsNode() bool { return a.nameSync.round != 0 && a.alone() }
+func (d *Directory) ReviewAwaitsNode() bool { return d.nameSync.awaitsNode() }
+
+func (m *nameSync) awaitsNode() bool { return m.round != 0 && m.node.Alone() }
