@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 // Options say where and how to run a scenario.
@@ -45,10 +46,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 		return nil, err
 	}
 	defer traces.close()
-	if err := os.MkdirAll(options.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	dir, err := os.MkdirTemp(options.Dir, "run-")
+	dir, err := testbed.NewDir(options.Dir, "run-")
 	if err != nil {
 		return nil, err
 	}

@@ -31,10 +31,7 @@ const (
 // Run plays the demo in a new folder under dir. It fails unless the desktop followed both ways with nothing lost.
 // With stay it then goes on until ctx ends. It leaves nothing behind but the logs of a failure.
 func Run(ctx context.Context, dir string, stay bool, out io.Writer) (err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	if dir, err = os.MkdirTemp(dir, "demo-"); err != nil {
+	if dir, err = testbed.NewDir(dir, "demo-"); err != nil {
 		return err
 	}
 	defer func() {

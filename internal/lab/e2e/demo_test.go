@@ -104,6 +104,12 @@ func TestDemo(t *testing.T) {
 		s.interrupt()
 		s.ends(0)
 	})
+	t.Run("whose terminal is closed", func(t *testing.T) {
+		s := startDemo(t, nil, "--stay")
+		s.says("Ctrl-C ends the demo")
+		require.NoError(t, syscall.Kill(-s.cmd.Process.Pid, syscall.SIGHUP))
+		s.ends(0)
+	})
 	t.Run("interrupted in a move", func(t *testing.T) {
 		const interrupted = 130
 		s := startDemo(t, nil)

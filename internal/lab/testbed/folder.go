@@ -19,7 +19,8 @@ type folder struct {
 	fsType string
 }
 
-func logsPath(dir string) string { return filepath.Join(dir, "logs") }
+func statePath(dir string) string { return filepath.Join(dir, "lab-cluster") }
+func logsPath(dir string) string  { return filepath.Join(dir, "logs") }
 
 // claim locks dir, and clears what a cluster that crashed there left behind.
 func claim(dir string) (_ *folder, err error) {
@@ -32,7 +33,7 @@ func claim(dir string) (_ *folder, err error) {
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
-	f := &folder{state: filepath.Join(dir, "lab-cluster"), logs: logsPath(dir)}
+	f := &folder{state: statePath(dir), logs: logsPath(dir)}
 	if f.lock, err = os.Open(dir); err != nil {
 		return nil, err
 	}
