@@ -38,11 +38,13 @@ func (b tab) compose(draft string) {
 
 func TestTheNotesPageKeepsSavesThatARecoveredDesktopLacks(t *testing.T) {
 	b := openNotesModel(t)
-	for edits := range 4 {
-		got, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("import('/testdata/model.js').then(m => m.recover(%d))", edits), chromedp.EvalAwaitPromise))
-		require.NoError(t, err)
-		choice := "old new|old" + strings.Repeat("!", edits)
-		require.Equal(t, []string{choice, choice, "old new"}, got)
+	for _, twist := range []string{"", "resumes", "reboots", "reloaded", "reloaded later"} {
+		for edits := range 4 {
+			got, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("import('/testdata/model.js').then(m => m.recover(%d, %q))", edits, twist), chromedp.EvalAwaitPromise))
+			require.NoError(t, err)
+			choice := "old new|old" + strings.Repeat("!", edits)
+			assert.Equal(t, []string{choice, choice, "old new"}, got, "%s, with %d edits", twist, edits)
+		}
 	}
 }
 
@@ -193,6 +195,44 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		}
 	})
 
+	w.each("undoes only what was typed since another tab's edit", func(w *world) {
+		c := serve(w, "jo", "127.0.0.1:0")
+		first, second := open(c), open(c)
+		again := func(key string, modifiers ...kb.Modifier) {
+			for range 20 {
+				first.do(chromedp.KeyEvent(key, chromedp.KeyModifiers(append(modifiers, kb.ModifierCtrl)...)))
+			}
+		}
+		both := func(text string) {
+			for _, b := range []tab{first, second} {
+				b.shows("notes", text)
+				b.shows("status", "Saved")
+			}
+		}
+		first.do(chromedp.KeyEvent("hello world"))
+		both("hello world")
+		second.do(chromedp.KeyEvent(kb.End + " [B]"))
+		both("hello world [B]")
+		evaluate[bool](w.t, first, "['undo', 'redo'].every(step => Array.from({length: 20}, () => document.execCommand(step)))") // as the menu does
+		both("hello world [B]")
+		first.do(chromedp.KeyEvent(kb.End + " more"))
+		both("hello world [B] more")
+		again("z")
+		both("hello world [B]")
+		again("z", kb.ModifierShift)
+		both("hello world [B] more")
+	})
+
+	w.each("says why it cannot open while its desktop is stopped", func(w *world) {
+		c := serve(w, "kit", "127.0.0.1:0")
+		w.must("desktop", "stop", "kit")
+		b := w.openTab(browser, "http://"+c.address)
+		b.has("body", "it is stopped, until an operator starts it")
+		b.screenshot("waiting")
+		w.must("desktop", "start", "kit")
+		b.has("#status", "^Saved$")
+	})
+
 	w.each("says when its desktop is out of reach", func(w *world) {
 		b := open(serve(w, "flo", "127.0.0.1:0"))
 		wake := w.hit(w.Pause, w.Nodes(north)...)
@@ -204,4 +244,51 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		b.shows("presence", "RUNNING AT")
 		b.shows("trouble", "")
 	})
+}
+
+func TestTheNotesPageKeepsTheLastCopyThroughAReloadAndARecovery(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true})
+	browser := startChromium(t)
+	w.must("desktop", "create", "ann", "--user", "ann", "--image", "base", "--site", string(north), "--memory", "8MiB", "--workload", w.write("quiet.toml", []byte("dirty_mib_s = 1\nhot_mib = 1\noverlay_mib = 1\n")))
+	user, _ := w.issue("ann", desk)
+	address := "http://" + user.connect("ann", "--service", "web", "--follow=false", "--interval", "1s").address
+	d, stays, reloads := w.desktop("ann"), w.openTab(browser, address), w.openTab(browser, address)
+	types := func(keys, text string) {
+		reloads.shows("status", "Saved")
+		reloads.do(chromedp.KeyEvent(keys))
+		for _, b := range []tab{reloads, stays} {
+			b.shows("notes", text)
+			b.shows("status", "Saved")
+		}
+	}
+	types("old", "old")
+	w.copyAhead(false, north, south, west)
+	move(d, south) // which leaves a checkpoint
+	types(" new", "old new")
+
+	w.hit(w.Kill, w.Nodes(south)...)
+	reloads.has("#trouble", "does not answer")
+	require.True(t, evaluate[bool](t, reloads, "!dispatchEvent(new Event('beforeunload', {cancelable: true}))"), "the user is asked before the tab closes")
+	evaluate[bool](t, reloads, "(onbeforeunload = null, location.reload(), true)")
+	reloads.has("body", "This page tries again")
+	w.must("site", "declare-lost", string(south), "--yes")
+	w.must("desktop", "recover", "ann", "--yes")
+	for _, b := range []tab{stays, reloads} {
+		b.has("#choice", "gone back to older notes.*last copy")
+		b.shows("notes", "old new")
+		b.shows("theirs", "old")
+	}
+	stays.has("#notice", "Its disk lacked notes that had been saved")
+	stays.screenshot("gone-back")
+	stays.do(chromedp.EmulateViewport(390, 700))
+	require.True(t, evaluate[bool](t, stays, `['notes', 'keep-ours', 'take-theirs', 'theirs'].every(id => {
+		const own = document.getElementById(id).getBoundingClientRect(), section = document.querySelector('section').getBoundingClientRect()
+		return own.bottom <= section.bottom && own.right <= section.right && own.height >= (id.includes('-') ? 20 : 100)
+	})`), "the choice fits a phone")
+	stays.screenshot("gone-back-phone")
+	reloads.press("#keep-ours", kb.Enter)
+	for _, b := range []tab{reloads, stays} {
+		b.shows("notes", "old new")
+		b.shows("status", "Saved")
+	}
 }

@@ -39,6 +39,7 @@ type Event struct {
 	Move      *apiv1.Move
 	Err       error
 	Retry     time.Duration
+	Halted    bool // with Silent: the cluster says that the desktop does not run, so no other gateway would do better
 }
 
 // String returns a sentence for the user.

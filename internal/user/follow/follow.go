@@ -60,6 +60,7 @@ type Session struct {
 	notifying sync.Mutex
 	waking    sync.Mutex
 	woke      atomic.Int64          // the clock.Time of the latest start
+	silent    atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal   atomic.Pointer[error] // the API's, if that ended the Session
 }
 
@@ -151,6 +152,12 @@ func (s *Session) Close() error {
 func (s *Session) notify(e Event) {
 	s.notifying.Lock()
 	defer s.notifying.Unlock()
+	switch e.Kind {
+	case Silent:
+		s.silent.Store(&e.Err)
+	case Answering:
+		s.silent.Store(nil)
+	}
 	if s.cfg.Notify != nil {
 		s.cfg.Notify(e)
 	}

@@ -83,7 +83,13 @@ func whileWanted(ctx context.Context, local armed, every, patience time.Duration
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
 func (s *Session) join(ctx context.Context, local armed, service string) error {
 	wanted, stop := whileWanted(ctx, local, wakeAfter, session.Timeout)
-	remote, err := s.Dial(wanted, service)
+	var remote net.Conn
+	var err error
+	if service == webService {
+		remote, err = s.dialForBrowser(wanted, local)
+	} else {
+		remote, err = s.Dial(wanted, service)
+	}
 	if unwanted := stop(); unwanted != nil {
 		if port, ok := remote.(interface{ Reset() }); ok {
 			port.Reset()

@@ -86,7 +86,7 @@ func (h *driver) inquire(ctx context.Context) {
 		silent := min(h.gateway.Silence(), clock.Now().Sub(clock.Time(h.woke.Load())))
 		if h.silence.asking = false; silent >= silentAfter && why != h.silence.told {
 			h.silence.told = why
-			h.notify(Event{Kind: Silent, Err: errors.New(why)})
+			h.notify(Event{Kind: Silent, Err: errors.New(why), Halted: err == nil && found.GetDesktop().GetState() != apiv1.DesktopState_DESKTOP_STATE_RUNNING})
 		}
 	})
 }

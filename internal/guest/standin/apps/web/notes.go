@@ -6,6 +6,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/service"
 )
@@ -26,6 +27,9 @@ type notesState struct {
 
 	Loaded      uint64 // the revision that the boot found on the disk
 	LoadedKnown bool   // false in the memory of a desktop that an earlier release booted
+
+	Branches branches
+	Edited   cluster.Epoch // in which the last of them began; zero if that was before the boot
 }
 
 // notes are a text in the desktop's memory, which is always valid UTF-8.
@@ -70,7 +74,10 @@ func (n *notes) apply(e edit) error {
 		return errors.New("the edit cuts a character")
 	}
 	n.setText(text)
-	n.Revision++
+	if n.Revision++; n.Edited != n.machine.Epoch() {
+		n.Edited = n.machine.Epoch()
+		n.Branches.begin(n.Revision)
+	}
 	return nil
 }
 
@@ -101,6 +108,7 @@ func (n *notes) load() {
 		if err == nil && revision > n.Revision {
 			n.setText(text)
 			n.Revision, n.Saving, n.Saved, n.Loaded, n.Spare = revision, revision, revision, revision, i^1
+			n.Branches = branchesAfter(n.slot(i), textAt+len(text))
 		}
 	}
 	// A save that was cut short must stay lost, though a later one may write the very blocks that it lacks.
@@ -117,7 +125,8 @@ func (n *notes) autosave() {
 	}
 	n.Saved = n.Saving
 	if now := n.machine.Now(); n.Revision != n.Saved && now-n.SavedAt >= saveInterval {
-		n.machine.Save(int(n.Spare)*slotSize, encodeSlot(n.slot(n.Spare), n.Revision, n.text()))
+		slot := n.slot(n.Spare)
+		n.machine.Save(int(n.Spare)*slotSize, n.Branches.encodeAfter(slot, encodeSlot(slot, n.Revision, n.text())))
 		n.Saving, n.SavedAt, n.Spare = n.Revision, now, n.Spare^1
 	}
 }

@@ -15,8 +15,9 @@ type frame struct {
 	Number      int64   `json:"number"` // stands still while the desktop does
 	Boot        string  `json:"boot"`
 	Site        string  `json:"site"`
-	RoundTripMs float64 `json:"roundTripMs"` // zero if unknown
-	Saved       uint64  `json:"saved"`       // the last revision that the disk has acknowledged
+	RoundTripMs float64 `json:"roundTripMs"`      // zero if unknown
+	Saved       uint64  `json:"saved"`            // the last revision that the disk has acknowledged
+	Branch      string  `json:"branch,omitempty"` // of that revision
 	Problem     string  `json:"problem,omitempty"`
 }
 
@@ -34,6 +35,14 @@ type part struct {
 	// Loaded is the revision that this boot found on the disk, if that is known. A page that saw a later one saved has what the disk has lost.
 	Boot   string  `json:"boot"`
 	Loaded *uint64 `json:"loaded,omitempty"`
+
+	// Branches, in the last part, led to the text. A page whose save is of another has what the desktop has lost.
+	Branches []namedBranch `json:"branches,omitempty"`
+}
+
+type namedBranch struct {
+	ID   string `json:"id"`
+	From uint64 `json:"from"` // its first revision
 }
 
 // An edit goes from the page to the desktop. It is ignored unless Base is the current

@@ -14,7 +14,7 @@ import (
 // The app's disk is two slots, which saves use in turn. A save that is cut short fails its
 // checksum, and the other slot still has the one before. Numbers are big-endian:
 //
-//	magic | version (1) | XXH3 of the rest (8) | revision (8) | length (4) | text
+//	magic | version (1) | XXH3 of the next three (8) | revision (8) | length (4) | text | branches
 const (
 	slotMagic   = workload.SavedMagic
 	slotVersion = 1

@@ -109,7 +109,7 @@ func (v *viewer) update(n *notes) {
 		v.Frame = number
 		v.send(message{Frame: &frame{
 			Number: number, Boot: hex.EncodeToString(n.Boot[:]), Site: n.machine.Site(),
-			RoundTripMs: float64(v.conn.RoundTrip().Microseconds()) / 1000, Saved: n.Saved, Problem: n.problem(),
+			RoundTripMs: float64(v.conn.RoundTrip().Microseconds()) / 1000, Saved: n.Saved, Branch: n.Branches.of(n.Saved), Problem: n.problem(),
 		}}, reserve)
 	}
 	v.sendText(n)
@@ -131,6 +131,9 @@ func (v *viewer) sendText(n *notes) {
 		p := part{
 			Desktop: desktop.Name, ID: desktop.ID, Capacity: capacity, Boot: hex.EncodeToString(n.Boot[:]),
 			Revision: v.Revision, Offset: int(v.Sent), Text: string(rest[:length]), Last: length == len(rest),
+		}
+		if p.Last {
+			p.Branches = n.Branches.named()
 		}
 		if n.LoadedKnown {
 			p.Loaded = &n.Loaded

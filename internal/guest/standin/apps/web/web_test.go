@@ -31,6 +31,7 @@ type tab struct {
 	text     string
 	revision uint64
 	parts    string
+	branches []namedBranch
 	frame    frame
 	frames   int
 	farewell string
@@ -65,7 +66,7 @@ func (b *tab) hear(output []byte) {
 			b.frames++
 		case m.Part != nil:
 			if b.parts = b.parts[:m.Part.Offset] + m.Part.Text; m.Part.Last {
-				b.text, b.revision = b.parts, m.Part.Revision
+				b.text, b.revision, b.branches = b.parts, m.Part.Revision, m.Part.Branches
 			}
 		default:
 			b.revision = m.Applied
@@ -114,6 +115,33 @@ func TestNotesAreSavedOnlyOnceTheDiskHasAnswered(t *testing.T) {
 	require.Equal(t, text, after.text)
 	require.Equal(t, b.revision, after.frame.Saved)
 	require.NotEqual(t, b.frame.Boot, after.frame.Boot)
+}
+
+func TestARevisionThatIsMadeAgainAfterARecoveryIsOfAnotherBranch(t *testing.T) {
+	save := func(m *apptest.Machine, text string) (frame, []byte) {
+		b := open(t, m)
+		b.write(text)
+		m.Tick(saveInterval)
+		disk := bytes.Clone(m.WriteBack(all))
+		m.Tick(frameInterval)
+		return b.read().frame, disk
+	}
+	m := boot(usedDisk())
+	first, checkpoint := save(m, "old")
+	m.Move("downtown")
+	lost, _ := save(m, " new")
+	again, disk := save(boot(checkpoint), "!")
+	require.Equal(t, lost.Saved, again.Saved)
+	require.NotEqual(t, lost.Branch, again.Branch)
+	require.Equal(t, []namedBranch{{first.Branch, 1}, {again.Branch, 2}}, open(t, boot(disk)).branches, "they last through a reboot")
+
+	m = boot(usedDisk())
+	b := open(t, m)
+	for range 2 * len(branches{}) {
+		m.Move("downtown")
+		b.write(strings.Repeat("<", partSize/2/len(branches{})))
+	}
+	require.Len(t, open(t, m).branches, len(branches{}), "the latest fit in a part, with the longest text")
 }
 
 func TestACrashLeavesAWholeTextNoOlderThanTheOneShownAsSaved(t *testing.T) {

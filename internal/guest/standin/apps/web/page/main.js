@@ -1,9 +1,15 @@
 // @ts-check
 import { Notes } from './notes.js'
 import { chartSpan, drawGaps, drawScene } from './scene.js'
+import { Undo } from './undo.js'
 
 /** A gap between frames counts as a freeze if the site changes in it, or if it lasts this many ms. */
 const noticeable = 200
+
+const choices = {
+  apart: 'The desktop has other notes, shown below. The text above is not saved until you choose.',
+  wentBack: 'The desktop has gone back to older notes, shown below, as after a recovery. The text above is newer, and this tab may have its last copy.',
+}
 
 const troubles = {
   silent: 'The desktop does not answer: it is stopped or out of reach. “driftdesk connect” says which.',
@@ -21,7 +27,9 @@ const area = /** @type {HTMLTextAreaElement} */ (element('notes'))
 const socket = new Worker('socket.js', { type: 'module' })
 /** @param {import('./protocol').Order} what */
 const order = what => socket.postMessage(what)
-const notes = new Notes(area, order)
+const notes = new Notes(area, order, JSON.parse(sessionStorage.getItem('notes') ?? 'null') ?? undefined)
+const undo = new Undo(area)
+notes.onreplace = () => undo.forget()
 /** @type {{frame: import('./protocol').Frame, at: number} | undefined} */
 let latest
 /** @type {import('./scene.js').Gap[]} */
@@ -55,7 +63,7 @@ function show(id, text) {
 }
 
 function showStatus() {
-  const { owner, stranger, conflict, unsaved } = notes
+  const { owner, stranger, conflict, unsaved, wentBack } = notes
   const trouble = stranger === undefined ? outage
     : `This address now leads to another desktop, ${stranger}, which gets nothing from this tab. Reload the page to open it.`
   element('trouble').hidden = !trouble
@@ -65,6 +73,7 @@ function showStatus() {
   element('site').classList.toggle('old', Boolean(trouble))
   if (trouble) show('round-trip', '–')
   element('conflict').hidden = conflict === undefined
+  show('choice', wentBack ? choices.wentBack : choices.apart)
   show('theirs', conflict ?? '')
   const [state, text] = trouble ? ['bad', unsaved ? 'Not saved: no connection' : 'No connection'] : notes.status
   element('status').dataset.state = state
@@ -82,7 +91,8 @@ function showFrame(frame, at) {
     gaps = [...gaps.filter(gap => gap.at > at - chartSpan), { at, length, freeze }]
     if (freeze) show('freeze', duration(length))
     if (frame.boot !== latest.frame.boot) {
-      show('notice-text', `The desktop rebooted at ${new Date().toLocaleTimeString()} and lost its memory. Saved notes were read back from its disk.`)
+      show('notice-text', `The desktop rebooted at ${new Date().toLocaleTimeString()} and lost its memory. ` +
+        (notes.wentBack ? 'Its disk lacked notes that had been saved.' : 'Saved notes were read back from its disk.'))
       element('notice').hidden = false
     }
   }
@@ -106,11 +116,26 @@ const edit = change => () => {
 
 area.addEventListener('compositionstart', edit(() => notes.compose()))
 area.addEventListener('compositionend', () => { // also when the area loses the focus, which it must not take back
+  undo.typed('insertText')
   notes.typed()
   showStatus()
 })
-area.addEventListener('input', event => { if (!(event instanceof InputEvent && event.isComposing)) edit(() => notes.typed())() })
+area.addEventListener('input', event => {
+  const input = event instanceof InputEvent ? event : undefined
+  if (input?.isComposing) return
+  undo.typed(input?.inputType ?? '')
+  edit(() => notes.typed())()
+})
+area.addEventListener('keydown', event => { // the browser tells of no undo or redo that its own history lacks
+  const key = (event.ctrlKey || event.metaKey) && !event.altKey && !event.isComposing && event.key.toLowerCase()
+  if (key !== 'z' && (key !== 'y' || event.metaKey)) return
+  event.preventDefault()
+  undo.step(key === 'y' || event.shiftKey)
+  edit(() => notes.typed())()
+})
 element('keep-ours').onclick = edit(() => notes.keepOurs())
 element('take-theirs').onclick = edit(() => notes.takeTheirs())
 element('dismiss').onclick = () => { element('notice').hidden = true }
-window.onbeforeunload = event => { if (notes.unsent) event.preventDefault() }
+// A desktop that is silent may have been lost, and then the tab has the last copy. A reload keeps that, but closing the tab does not.
+window.onbeforeunload = event => { if (notes.unsent || outage === troubles.silent && area.value) event.preventDefault() }
+window.onpagehide = () => sessionStorage.setItem('notes', JSON.stringify(notes.keepsake ?? null))

@@ -8,6 +8,16 @@ const longestInsert = 500
 const bytes = text => new TextEncoder().encode(text).length
 
 /**
+ * Returns whether a desktop's text was not made from a save, because the desktop has been recovered from an earlier one.
+ * @param {import('./protocol').Part} part
+ * @param {import('./protocol').Save} save
+ */
+function lacks({ revision, boot, loaded = revision, branches = [] }, save) {
+  const branch = branches.filter(b => b.from <= save.revision).at(-1)?.id
+  return (boot === save.boot ? revision : loaded) < save.revision || Boolean(branch && save.branch && branch !== save.branch)
+}
+
+/**
  * Keeps a text area and one desktop's notes the same. One edit is in flight at a time, so typing never waits.
  *
  * Two texts are never merged. The tab sends only what was typed in it, only to the desktop that it first reached,
@@ -21,6 +31,8 @@ export class Notes {
   stranger
   /** @type {string | undefined} The desktop's text, while the tab's own must not be lost and was not made from it. */
   conflict
+  /** Whether the conflict is because the desktop has lost a save, of which the tab may have the last copy. */
+  wentBack = false
 
   /** The desktop's text at #revision. */
   #text = ''
@@ -37,6 +49,12 @@ export class Notes {
   #saved = 0
   /** The boot of the desktop that #saved is of. */
   #boot = ''
+  /** @type {import('./protocol').Save} */
+  #save = { revision: 0, boot: '' }
+  /** What the tab had before it was reloaded. */
+  #kept
+  /** Is called when the area's text has been changed, and not by its user. */
+  onreplace = () => {}
   /**
    * While an input method composes, the area is left alone, since a change would turn the draft into text.
    * @type {{from: string, under: string} | undefined} The area's text before the draft, and what it would now be without it.
@@ -51,8 +69,10 @@ export class Notes {
   /**
    * @param {HTMLTextAreaElement} area
    * @param {(edit: import('./protocol').Edit) => void} send
+   * @param {import('./protocol').Keepsake} [kept]
    */
-  constructor(area, send) {
+  constructor(area, send, kept) {
+    this.#kept = kept
     this.#area = area
     this.#send = send
   }
@@ -82,6 +102,7 @@ export class Notes {
     if (this.#revision === undefined) return
     if (frame) {
       this.#saved = frame.saved
+      if (frame.saved <= this.#revision) this.#save = { revision: frame.saved, boot: this.#boot, branch: frame.branch }
       this.#problem = frame.problem ?? ''
       const oldest = this.#problem ? this.#revision : Math.min(frame.saved, this.#revision)
       for (const revision of this.#ancestors.keys()) if (revision < oldest) this.#ancestors.delete(revision)
@@ -97,18 +118,24 @@ export class Notes {
   /** Ends a conflict by replacing the desktop's text with the area's. */
   keepOurs() {
     this.conflict = undefined
+    this.wentBack = false
     this.#queue = []
     this.typed()
   }
 
   /** Ends a conflict by replacing the area's text with the desktop's. */
   takeTheirs() {
-    const { start, end, insert } = difference(this.#area.value, this.#text)
     if (this.#draft) this.#draft.under = this.#text
-    else this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+    else this.#replace(difference(this.#area.value, this.#text))
     this.conflict = undefined
+    this.wentBack = false
     this.#queue = []
     this.#edited = 0
+  }
+
+  /** @returns {import('./protocol').Keepsake | undefined} what the next load of the page needs, to tell that the desktop has gone back */
+  get keepsake() {
+    return this.owner ? { id: this.owner.id, text: this.#area.value, save: this.#save, wentBack: this.wentBack } : this.#kept
   }
 
   /** Whether the connection leads to the owner, and has brought its text. */
@@ -130,7 +157,7 @@ export class Notes {
   get status() {
     if (this.#problem) return ['bad', `Not saved: ${this.#problem}`]
     if (this.#area.disabled) return ['busy', 'Loading…']
-    if (this.conflict !== undefined) return ['bad', 'Not saved: the desktop has other notes']
+    if (this.conflict !== undefined) return ['bad', `Not saved: the desktop has ${this.wentBack ? 'gone back' : 'other notes'}`]
     if (this.#excess() > 0) return ['bad', `Not saved: ${this.#excess()} bytes too long`]
     if (this.#revision === undefined) return ['busy', 'Reconnecting…']
     if (this.unsent || this.#saved < this.#revision) return ['busy', 'Saving…']
@@ -151,6 +178,13 @@ export class Notes {
     return bytes(this.#value) - this.#capacity
   }
 
+  /** @param {import('./splice.js').Splice} splice */
+  #replace({ start, end, insert }) {
+    if (start === end && !insert) return
+    this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+    this.onreplace()
+  }
+
   /** Shows the edits that came during a draft, as if that had been typed after them. If they touch its place, the user chooses. */
   #commit() {
     if (!this.#draft) return
@@ -158,8 +192,8 @@ export class Notes {
     this.#draft = undefined
     if (under === from) return
     const own = difference(from, area.value), { start, end, insert } = difference(from, under), grown = area.value.length - from.length
-    if (end <= own.start) area.setRangeText(insert, start, end, 'preserve')
-    else if (start >= own.end) area.setRangeText(insert, start + grown, end + grown, 'preserve')
+    if (end <= own.start) this.#replace({ start, end, insert })
+    else if (start >= own.end) this.#replace({ start: start + grown, end: end + grown, insert })
     else this.conflict = this.#text
   }
 
@@ -168,14 +202,18 @@ export class Notes {
    * @param {import('./protocol').Part} last
    * @param {string} text
    */
-  #receive({ id, desktop, revision, boot, loaded = revision }, text) {
+  #receive(last, text) {
+    const { id, desktop, revision, boot, loaded = revision } = last, kept = !this.owner && this.#kept?.id === id && this.#kept
+    const restored = kept && (kept.wentBack || lacks(last, kept.save))
+    if (restored) this.#replace(difference(this.#area.value, kept.text))
     this.owner ??= { id, name: desktop }
     if (!this.connected && id !== this.owner.id) {
       this.stranger = desktop
       return
     }
-    // Only a reboot, which ends the connection, can undo an edit that has been applied.
-    const rebooted = boot !== this.#boot, lost = rebooted && loaded < this.#saved
+    // Only a reboot or a recovery, which end the connection, can undo an edit that has been applied.
+    const rebooted = boot !== this.#boot, lost = restored || lacks(last, this.#save) || rebooted && loaded < this.#saved
+    if (lost) this.#save = { revision: 0, boot }
     const ours = lost || this.#pending || !this.connected && this.#edited > this.#saved
     const known = !lost && this.#ancestors.get(revision) === text, undone = [...this.#ancestors].filter(([later]) => later > revision)
     if (!known && !this.connected) this.#ancestors.clear()
@@ -187,6 +225,7 @@ export class Notes {
       this.#queue.unshift(...undone.map(([, later]) => later))
     } else {
       this.conflict = text
+      this.wentBack ||= lost
     }
     if (this.#area.disabled) {
       this.#area.disabled = false

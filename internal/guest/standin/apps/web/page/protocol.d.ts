@@ -6,6 +6,7 @@ export interface Frame {
   site: string
   roundTripMs: number
   saved: number
+  branch?: string
   problem?: string
 }
 
@@ -14,6 +15,7 @@ export interface Part {
   id: string
   boot: string
   loaded?: number
+  branches?: { id: string, from: number }[]
   revision: number
   offset: number
   text: string
@@ -47,3 +49,19 @@ export interface Arrival {
 }
 
 export type Order = 'reconnect' | 'more' | Edit
+
+// From one load of the page to the next, in the same tab.
+
+/** The last save that a tab has seen of a text that it had. */
+export interface Save {
+  revision: number
+  boot: string
+  branch?: string
+}
+
+export interface Keepsake {
+  id: string
+  text: string
+  save: Save
+  wentBack: boolean
+}

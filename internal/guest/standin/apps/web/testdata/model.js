@@ -8,7 +8,8 @@ import { Notes } from '../page/notes.js'
 
 /** It does what viewer.go and notes.go do. Texts are ASCII, so that characters are bytes. */
 class Desktop {
-  now = { revision: 0, text: '' }
+  now = { revision: 0, text: '', branches: /** @type {{id: string, from: number}[]} */ ([]) }
+  epoch = 0
   disk = this.now
   boots = 0
   loaded = 0
@@ -20,7 +21,7 @@ class Desktop {
 
   /** @param {Tab[]} tabs */
   reboot(tabs, disk = this.disk) {
-    Object.assign(this, { now: disk, disk, boots: this.boots + 1, loaded: disk.revision })
+    Object.assign(this, { now: disk, disk, boots: this.boots + 1, epoch: this.epoch + 1, loaded: disk.revision })
     for (const tab of tabs) tab.reconnect(this)
   }
 }
@@ -41,6 +42,13 @@ class Tab {
     this.settle()
   }
 
+  reload() {
+    const { keepsake } = this.notes
+    this.area = Object.assign(document.createElement('textarea'), { disabled: true })
+    this.notes = new Notes(this.area, edit => this.up.push(edit), keepsake)
+    this.reconnect(this.home)
+  }
+
   /** @param {Desktop} desktop */
   reconnect(desktop) {
     Object.assign(this, { reached: desktop, up: [], down: [], told: -1 })
@@ -50,11 +58,12 @@ class Tab {
   serve() {
     const d = this.reached, edit = this.up.shift()
     if (edit?.base === d.now.revision) {
-      d.now = { revision: edit.base + 1, text: d.now.text.slice(0, edit.at) + edit.insert + d.now.text.slice(edit.at + edit.remove) }
+      const id = String(d.epoch), branches = d.now.branches.at(-1)?.id === id ? d.now.branches : [...d.now.branches, { id, from: edit.base + 1 }]
+      d.now = { revision: edit.base + 1, text: d.now.text.slice(0, edit.at) + edit.insert + d.now.text.slice(edit.at + edit.remove), branches }
       if (d !== this.home || !d.shown.has(d.now.text)) throw new Error(`desktop ${d.id} was given a text that none of its tabs had: ${d.now.text}`)
       this.down.push({ applied: this.told = d.now.revision })
     }
-    this.down.push({ frame: { number: 0, boot: '', site: '', roundTripMs: 0, saved: d.disk.revision } })
+    this.down.push({ frame: { number: 0, boot: '', site: '', roundTripMs: 0, saved: d.disk.revision, branch: d.disk.branches.at(-1)?.id } })
     if (this.told !== d.now.revision) this.down.push({ part: { ...d.now, desktop: 'same-name', id: d.id, boot: String(d.boots), loaded: d.loaded, offset: 0, last: true, capacity: 1 << 16 } })
     this.told = d.now.revision
   }
@@ -105,7 +114,10 @@ export function run(seed) {
     else if (draw < 92) home.disk = home.now
     else if (draw < 95) tab.reconnect(below(2) ? home : other)
     else if (draw < 97) home.reboot(tabs)
-    else if (tab.notes.conflict !== undefined && typists.length > 1) tab.notes.takeTheirs()
+    else if (draw < 98 && !typists.includes(tab)) {
+      tab.reload()
+      tab.settle()
+    } else if (tab.notes.conflict !== undefined && typists.length > 1) tab.notes.takeTheirs()
   }
   for (const tab of tabs) if (tab.reached !== home) tab.reconnect(home)
   for (const tab of [...tabs, ...tabs]) tab.settle()
@@ -120,15 +132,22 @@ export function run(seed) {
  * Boots a desktop from an older disk, and lets a new tab save some edits before two tabs that saw the later text return.
  * Returns what each of those then shows and offers, and what the desktop has once the first keeps its own.
  * @param {number} edits
+ * @param {string} twist the desktop "resumes" from an old pause in place of booting, or "reboots" again, or the tabs are "reloaded" before or "reloaded later"
  */
-export function recover(edits) {
+export function recover(edits, twist = '') {
   const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
   tabs[0].save('old')
   const checkpoint = home.disk
   tabs[0].save(' new')
   for (const tab of [...tabs, ...tabs]) tab.settle()
+  const { boots, loaded } = home
   home.reboot(tabs, checkpoint)
+  if (twist === 'resumes') Object.assign(home, { boots, loaded })
+  if (twist === 'reloaded') for (const tab of [...tabs, ...tabs]) tab.reload()
   for (const fresh = new Tab(home); edits > 0; edits--) fresh.save('!')
+  if (twist === 'reboots') home.reboot(tabs)
+  for (const tab of tabs) tab.settle()
+  if (twist === 'reloaded later') for (const tab of tabs) tab.reload()
   for (const tab of tabs) tab.settle()
   const shown = tabs.map(({ area, notes }) => `${area.value}|${notes.conflict}`)
   tabs[0].notes.keepOurs()
