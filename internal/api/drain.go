@@ -178,6 +178,9 @@ func (s *server) describeDrain(state *ledger.State, node cluster.Node, steps []l
 			if out.Desktops++; step.Pending() != nil || step.Attempt != nil {
 				out.Moving++
 			}
+			if step.Deletion != nil {
+				out.Deleted++
+			}
 		case ledger.Replica:
 			out.Replicas++
 		default:

@@ -60,7 +60,8 @@ func (s *server) slowRoutes(ctx context.Context) ([]*apiv1.SlowRoute, error) {
 
 // measureSite has each host's word for its desktops, and the ledger's for those whose host is silent.
 func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, error) {
-	if err := s.read(func(*ledger.State) {}); err != nil {
+	var closed bool
+	if err := s.read(func(state *ledger.State) { closed = state.Draining(ledger.WholeSite) || state.Pause.On }); err != nil {
 		return nil, err
 	}
 	nodes, uplink := s.Roster.Nodes(s.self.Site()), s.Uplink()
@@ -72,7 +73,7 @@ func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, e
 		desktops = append(desktops, r.value.GetDesktops()...)
 	}
 	return &apiv1.MeasureRushResponse{
-		Sites:    []*apiv1.SiteMeasures{{Name: string(s.self.Site()), Nodes: uint32(len(nodes)), Mbit: float64(uplink.Rate) / policy.Mbit, CopyAhead: uplink.CopyAhead}},
+		Sites:    []*apiv1.SiteMeasures{{Name: string(s.self.Site()), Nodes: uint32(len(nodes)), Mbit: float64(uplink.Rate) / policy.Mbit, CopyAhead: uplink.CopyAhead, Closed: closed}},
 		Desktops: latestOfEach(append(desktops, s.measure(func(*ledger.Desktop) bool { return true })...)),
 	}, nil
 }

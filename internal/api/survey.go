@@ -197,7 +197,7 @@ func owedAlarms(state *ledger.State) (alarms []string) {
 
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
 func surveyOrders(state *ledger.State, status *apiv1.Site) {
-	status.CopyAheadOff = state.Uplink.NoCopyAhead
+	status.CopyAheadOff, status.UplinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit
 	if err := state.Pause.Err(state.Site); err != nil {
 		status.MovesPaused, status.Alarms = true, append(status.Alarms, fmt.Sprintf("%v; to go on, run 'driftdesk moves resume'", err))
 	}

@@ -86,6 +86,9 @@ func printRushForecast(w io.Writer, f *apiv1.ForecastRushResponse) {
 	if n := f.GetStranded(); n > 0 {
 		rows = append(rows, []string{"cannot travel", fmt.Sprintf("%d of the desktops to %s; those trips are left out", n, lostText(r.GetLostSites()))})
 	}
+	if closed := f.GetClosedSites(); len(closed) > 0 {
+		rows = append(rows, []string{"closed", strings.Join(closed, ", ") + ": no move arrives while a site is drained or its moves are paused, and this forecast supposes that it is open again"})
+	}
 	if n := f.GetStaying(); n > 0 {
 		rows = append(rows, []string{"left out", fmt.Sprintf("%d of the desktops, which are pinned or have no routine that leads anywhere in that time", n)})
 	}

@@ -458,6 +458,8 @@ type Site struct {
 	Out          *LinkLoad `protobuf:"bytes,40,opt,name=out,proto3" json:"out,omitempty"`
 	In           *LinkLoad `protobuf:"bytes,41,opt,name=in,proto3" json:"in,omitempty"`
 	CopyAheadOff bool      `protobuf:"varint,42,opt,name=copy_ahead_off,json=copyAheadOff,proto3" json:"copy_ahead_off,omitempty"`
+	// The uplink's rate as SetUplink has set it. Zero leaves it to the nodes' files.
+	UplinkMbit float64 `protobuf:"fixed64,220,opt,name=uplink_mbit,json=uplinkMbit,proto3" json:"uplink_mbit,omitempty"`
 	// Desktops that have lost their memory to a fault in the last 24 hours.
 	RebootedDesktops uint32 `protobuf:"varint,43,opt,name=rebooted_desktops,json=rebootedDesktops,proto3" json:"rebooted_desktops,omitempty"`
 	// Desktops that should run, and have no host that is up.
@@ -587,6 +589,13 @@ func (x *Site) GetCopyAheadOff() bool {
 		return x.CopyAheadOff
 	}
 	return false
+}
+
+func (x *Site) GetUplinkMbit() float64 {
+	if x != nil {
+		return x.UplinkMbit
+	}
+	return 0
 }
 
 func (x *Site) GetRebootedDesktops() uint32 {
@@ -4769,11 +4778,13 @@ func (x *SlowRoute) GetWait() *durationpb.Duration {
 }
 
 type SiteMeasures struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Mbit          float64                `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	CopyAhead     bool                   `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes     uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Mbit      float64                `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	CopyAhead bool                   `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	// It is drained, or its moves are paused.
+	Closed        bool `protobuf:"varint,220,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4832,6 +4843,13 @@ func (x *SiteMeasures) GetMbit() float64 {
 func (x *SiteMeasures) GetCopyAhead() bool {
 	if x != nil {
 		return x.CopyAhead
+	}
+	return false
+}
+
+func (x *SiteMeasures) GetClosed() bool {
+	if x != nil {
+		return x.Closed
 	}
 	return false
 }
@@ -5048,6 +5066,8 @@ type ForecastRushResponse struct {
 	Late []*Move `protobuf:"bytes,3,rep,name=late,proto3" json:"late,omitempty"`
 	// Desktops of which no trip is expected.
 	Staying uint32 `protobuf:"varint,4,opt,name=staying,proto3" json:"staying,omitempty"`
+	// Sites that take no desktops now, since they are drained or their moves are paused. They are played as if they did.
+	ClosedSites []string `protobuf:"bytes,220,rep,name=closed_sites,json=closedSites,proto3" json:"closed_sites,omitempty"`
 	// Above 1, similar desktops were played together in groups of up to this many.
 	LargestGroup uint32 `protobuf:"varint,5,opt,name=largest_group,json=largestGroup,proto3" json:"largest_group,omitempty"`
 	// Commuters whose own churn has never been measured. They are taken to change like the others, if any has been.
@@ -5115,6 +5135,13 @@ func (x *ForecastRushResponse) GetStaying() uint32 {
 		return x.Staying
 	}
 	return 0
+}
+
+func (x *ForecastRushResponse) GetClosedSites() []string {
+	if x != nil {
+		return x.ClosedSites
+	}
+	return nil
 }
 
 func (x *ForecastRushResponse) GetLargestGroup() uint32 {
@@ -10496,6 +10523,8 @@ type Drain struct {
 	// What is left. Some of the desktops are moving.
 	Desktops uint32 `protobuf:"varint,8,opt,name=desktops,proto3" json:"desktops,omitempty"`
 	Moving   uint32 `protobuf:"varint,9,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Those of the desktops that are deleted and can be restored, which a Node does not count.
+	Deleted  uint32 `protobuf:"varint,220,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Replicas uint32 `protobuf:"varint,10,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Standbys uint32 `protobuf:"varint,11,opt,name=standbys,proto3" json:"standbys,omitempty"`
 	Seat     bool   `protobuf:"varint,12,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -10598,6 +10627,13 @@ func (x *Drain) GetDesktops() uint32 {
 func (x *Drain) GetMoving() uint32 {
 	if x != nil {
 		return x.Moving
+	}
+	return 0
+}
+
+func (x *Drain) GetDeleted() uint32 {
+	if x != nil {
+		return x.Deleted
 	}
 	return 0
 }
@@ -13741,7 +13777,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9c\x04\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -13755,7 +13791,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\fmoves_paused\x18\x15 \x01(\bR\vmovesPaused\x12(\n" +
 	"\x03out\x18( \x01(\v2\x16.driftdesk.v1.LinkLoadR\x03out\x12&\n" +
 	"\x02in\x18) \x01(\v2\x16.driftdesk.v1.LinkLoadR\x02in\x12$\n" +
-	"\x0ecopy_ahead_off\x18* \x01(\bR\fcopyAheadOff\x12+\n" +
+	"\x0ecopy_ahead_off\x18* \x01(\bR\fcopyAheadOff\x12 \n" +
+	"\vuplink_mbit\x18\xdc\x01 \x01(\x01R\n" +
+	"uplinkMbit\x12+\n" +
 	"\x11rebooted_desktops\x18+ \x01(\rR\x10rebootedDesktops\x121\n" +
 	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
 	"\bprotocol\x18< \x01(\rR\bprotocol\"\xe1\x01\n" +
@@ -14133,13 +14171,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"other_site\x18\x02 \x01(\tR\totherSite\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"k\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x84\x01\n" +
 	"\fSiteMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x12\n" +
 	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\x12\x1d\n" +
 	"\n" +
-	"copy_ahead\x18\x04 \x01(\bR\tcopyAhead\"\xf0\x03\n" +
+	"copy_ahead\x18\x04 \x01(\bR\tcopyAhead\x12\x17\n" +
+	"\x06closed\x18\xdc\x01 \x01(\bR\x06closed\"\xf0\x03\n" +
 	"\x0fDesktopMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -14164,12 +14203,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x1a;\n" +
 	"\rLinkMbitEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcd\x02\n" +
 	"\x14ForecastRushResponse\x12<\n" +
 	"\bexpected\x18\x01 \x01(\v2 .driftdesk.v1.ReportRushResponseR\bexpected\x120\n" +
 	"\x05sites\x18\x02 \x03(\v2\x1a.driftdesk.v1.SiteForecastR\x05sites\x12&\n" +
 	"\x04late\x18\x03 \x03(\v2\x12.driftdesk.v1.MoveR\x04late\x12\x18\n" +
-	"\astaying\x18\x04 \x01(\rR\astaying\x12#\n" +
+	"\astaying\x18\x04 \x01(\rR\astaying\x12\"\n" +
+	"\fclosed_sites\x18\xdc\x01 \x03(\tR\vclosedSites\x12#\n" +
 	"\rlargest_group\x18\x05 \x01(\rR\flargestGroup\x12\x1e\n" +
 	"\n" +
 	"unmeasured\x18\x06 \x01(\rR\n" +
@@ -14583,7 +14623,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06freeze\x18\f \x01(\v2\x19.google.protobuf.DurationR\x06freeze\x121\n" +
 	"\x06queued\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06queued\x12\x1f\n" +
 	"\vmoves_ahead\x18\x0e \x01(\rR\n" +
-	"movesAhead\"\xc0\x03\n" +
+	"movesAhead\"\xdb\x03\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x120\n" +
@@ -14593,7 +14633,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04done\x18\x06 \x01(\bR\x04done\x12*\n" +
 	"\x11desktops_at_start\x18\a \x01(\rR\x0fdesktopsAtStart\x12\x1a\n" +
 	"\bdesktops\x18\b \x01(\rR\bdesktops\x12\x16\n" +
-	"\x06moving\x18\t \x01(\rR\x06moving\x12\x1a\n" +
+	"\x06moving\x18\t \x01(\rR\x06moving\x12\x19\n" +
+	"\adeleted\x18\xdc\x01 \x01(\rR\adeleted\x12\x1a\n" +
 	"\breplicas\x18\n" +
 	" \x01(\rR\breplicas\x12\x1a\n" +
 	"\bstandbys\x18\v \x01(\rR\bstandbys\x12\x12\n" +

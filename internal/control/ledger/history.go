@@ -230,6 +230,9 @@ func (c lateMove) apply(t *txn) error {
 		}
 		m := RequestMove(c).move(t)
 		m.Outcome, m.Reason, m.Ended = Superseded, "a later order reached the desktop first", t.now
+		if t.Version >= Version4 { // the other may have been given first, while this one's dialog was open
+			m.Reason = "another order reached the desktop first, which this one had not seen"
+		}
 		d.Moves = slices.Insert(d.Moves, max(len(d.Moves)-1, 0), m)
 		t.noteEnd(d, &m, t.actor)
 		return t.forgetMoves(d)

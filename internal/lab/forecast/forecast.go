@@ -56,6 +56,11 @@ func Run(ctx context.Context, measured *apiv1.MeasureRushResponse, q *apiv1.Fore
 	answer := p.describe(result, measured.GetSlowRoutes()...)
 	answer.Staying, answer.Expected.UnreachableSites = uint32(staying), measured.GetUnreachableSites()
 	answer.Stranded, answer.Expected.LostSites = stranded(measured, c)
+	for _, s := range measured.GetSites() {
+		if s.GetClosed() {
+			answer.ClosedSites = append(answer.ClosedSites, s.GetName())
+		}
+	}
 	return answer, p.findRates(ctx, answer.GetSites())
 }
 

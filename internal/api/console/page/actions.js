@@ -98,6 +98,15 @@ const revisionOf = name => revisionFrom(() => call('GetDesktop', { name }))
 /** @param {string} target a site, or one of its nodes */
 const revisionAt = target => revisionFrom(() => call('GetRevision', { site: target.split('/')[0] }))
 
+/** @param {Desktop | undefined} d */
+function replaces(d) {
+  const m = d?.moves?.find(m => !m.ended)
+  return h('div.alarms', { id: 'replaces' }, m && notice('warn', `It is already moving to ${m.toNode ?? m.to}, at the request of ${m.byUser ? 'its user' : m.by ?? 'an operator'}. A new move replaces that one.`))
+}
+
+/** @param {Desktop | undefined} d */
+const manner = d => d && (word(d.state) === 'stopped' ? 'The desktop is stopped, so only its disk moves, and it stays stopped.' : 'The desktop keeps running, but for a freeze at the end.')
+
 /** @param {{name: string, site: string, host?: string}} desktop */
 export function moveDesktop({ name, site, host }) {
   const nonce = crypto.getRandomValues(new Uint32Array(2)).join('-') // so that a repeat after an error starts no second move
@@ -106,16 +115,19 @@ export function moveDesktop({ name, site, host }) {
   const option = (/** @type {string} */ value, text = value) => h('option', { value, selected: value === to }, text)
   const elsewhere = () => cluster.sites.filter(k => k.site.name !== site).map(k => option(k.site.name, k.site.name + (health(k) === 'healthy' ? '' : ` (${health(k)})`)))
   const nearby = () => cluster.sites.find(k => k.site.name === site)?.site.nodes?.filter(n => n.up && n.name !== host).map(n => option(n.name))
+  const now = () => poll('GetDesktop', { name }, 1000).value?.desktop
   ask({
     title: `Move ${name}`,
     body: () => [
+      replaces(now()),
       h('label', {}, `From ${host ?? site} to`, h('select', { id: 'to', required: true, onchange: event => { to = event.target.value; redraw() } },
         option('', 'Choose…'), h('optgroup', { label: 'Another site' }, elsewhere()), h('optgroup', { label: 'A node of this site' }, nearby()))),
-      h('div.forecast', { id: 'forecast' }, to ? forecast(name, to) : h('p', {}, muted('The desktop keeps running, but for a freeze at the end.'))),
+      h('div.forecast', { id: 'forecast' }, to ? forecast(name, to) : h('p', {}, muted(manner(now())))),
     ],
     actions: [
       ['Move', async () => {
         const { move } = await call('RequestMove', { id: `${nonce}-${to.replace('/', '-')}`.slice(0, 128), name, to, seen: await seen() })
+        if (['superseded', 'refused'].includes(word(move.state))) throw new Error(`It was not moved: ${move.reason}. Close this, and look at where it is now.`)
         location.hash = href('desktop', { name, move: move.id })
         return `Asked ${name} to move to ${to}.`
       }],
@@ -138,10 +150,10 @@ export const cancelMove = m => ask({
   }]],
 })
 
-/** @param {string} target a site, or a node as SITE/NAME @param {string} desktops */
-export const drain = (target, desktops, seen = revisionAt(target)) => ask({
+/** @param {string} target a site, or a node as SITE/NAME @param {string} desktops @param {() => Child} caution */
+export const drain = (target, desktops, caution, seen = revisionAt(target)) => ask({
   title: `Drain ${target}?`,
-  body: () => [h('p', {}, `Live moves take its ${desktops} to ${target.includes('/') ? 'the site’s other nodes' : 'other sites'}. It is given no more until you undrain it.`)],
+  body: () => [h('p', {}, `Live moves take its ${desktops} to ${target.includes('/') ? 'the site’s other nodes' : 'other sites'}, and any deleted ones go too. It is given no more until you undrain it.`), caution()],
   actions: [['Drain', async () => call('StartDrain', { target, seen: await seen() }).then(() => `Draining ${target}.`)]],
 })
 

@@ -2,15 +2,21 @@
 // Whether the next day's moves will be on time, as things are or as they might be.
 
 import { h } from './dom.js'
-import { bytes, clock, count, num, percent, plural, seconds, span, sum } from './format.js'
+import { ago, bytes, clock, count, num, percent, plural, seconds, span, sum } from './format.js'
 import { route } from './move.js'
 import { button, card, empty, figures, meter, muted, notice, row, staleness, table } from './parts.js'
 import { charts, goal, shareBadge } from './shares.js'
-import { cluster, href, narrow, poll } from './state.js'
+import { cluster, href, narrow, poll, redraw } from './state.js'
 
 /** Each forecast takes seconds of the operator's machine. */
 const refreshEvery = 300000
 const shownSites = 8, shownMoves = 25
+
+/** Counts the times that the operator has asked for a new forecast. */
+let replays = 0
+
+/** Returns the orders that a forecast rests on. */
+const orders = () => JSON.stringify(cluster.sites.map(({ site }) => [site.name, site.uplinkMbit, site.copyAheadOff, site.draining, site.movesPaused]))
 
 /** @param {Record<string, string>} params */
 function whatIf({ faster = '', mbit = '', commuters = '' }) {
@@ -60,13 +66,15 @@ export function forecast(params) {
   const linkMbit = params.faster && params.mbit ? { [params.faster]: Number(params.mbit) } : {}
   const commuters = Number(params.commuters || 1)
   if (!(commuters > 0)) return [whatIf(params), notice('warn', 'The factor for commuters must be above 0.')]
-  const answer = poll('ForecastRush', { linkMbit, commuters }, refreshEvery), f = answer.value
+  const answer = poll('ForecastRush', { linkMbit, commuters }, refreshEvery, 0, orders() + replays), f = answer.value
   if (!f) return [whatIf(params), staleness(answer) ?? empty('Playing the next day…')]
   const r = f.expected, { total } = r, sites = (f.sites ?? []).filter(s => s.moves), chosen = sites.find(s => s.site === params.link) ?? sites[0]
   const short = sites.filter(s => num(s.neededMbit) > s.mbit), slow = sum(sites, s => s.lateWithRoom) / 2
   return [
     whatIf(params),
     staleness(answer),
+    h('div.tools', {}, h('span.muted', { id: 'age' }, `Played ${ago(answer.heard ?? 0)}.`), button('Play again', () => { replays++; redraw() }, { id: 'replay', class: 'quiet' })),
+    f.closedSites && notice('bad', `Closed: ${f.closedSites.join(', ')}. No move arrives while a site is drained or its moves are paused, and this forecast supposes that it is open again.`),
     r.unreachableSites && notice('warn', `No answer from ${r.unreachableSites.join(', ')}. Trips from and to there are left out.`),
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Trips from and to there are left out.`),
     slow > 0 && notice('warn', `Slow nodes: ${count(slow)} of the late moves, since such moves were late in the last day while their links had room.`),

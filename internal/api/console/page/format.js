@@ -37,9 +37,18 @@ export const rate = bytesPerSecond => scaled(num(bytesPerSecond) * 8, 1000, ['bi
 /** @param {number} s */
 export function span(s) {
   if (s < 1) return `${Math.round(Math.max(s, 0) * 1000)} ms`
-  if (s < 100) return `${Number(s.toFixed(s < 10 ? 1 : 0))} s`
-  if (s < 6000) return `${Math.round(s / 60)} min`
-  return s < 172800 ? `${Math.round(s / 3600)} h` : `${Math.round(s / 86400)} days`
+  if (s < 99.5) return `${Number(s.toFixed(s < 10 ? 1 : 0))} s`
+  if (s < 6000) return inUnits(s, 60, 'min', 's')
+  return s < 172800 ? inUnits(s / 60, 60, 'h', 'min') : inUnits(s / 3600, 24, 'days', 'h')
+}
+
+/**
+ * Gives the small unit too while rounding to the large one could be off by a twentieth.
+ * @param {number} n in the small unit @param {number} each of them make the large one @param {string} large @param {string} small
+ */
+function inUnits(n, each, large, small) {
+  const whole = Math.round(n)
+  return whole < 10 * each && whole % each ? `${Math.floor(whole / each)} ${large} ${whole % each} ${small}` : `${Math.round(n / each)} ${large}`
 }
 
 /** @param {Timestamp | number} time */

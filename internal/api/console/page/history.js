@@ -12,6 +12,12 @@ const fewest = 100, most = 1600
 /** By the first word of their actions. */
 const kinds = { '': 'All', move: 'Moves', desktop: 'Desktops', node: 'Nodes', drain: 'Drains', image: 'Images' }
 
+/**
+ * Stays in view while more of the same list is on its way, so that the page keeps its place.
+ * @type {{of: string, value?: Procedures['ListEvents'][1]}}
+ */
+let shown = { of: '' }
+
 /** @param {ClusterEvent} e */
 function eventRow(e) {
   const figures = [e.length && `after ${span(seconds(e.length))}`, e.freeze && `freeze ${span(seconds(e.freeze))}`, e.bytesSent && `${bytes(e.bytesSent)} sent`]
@@ -27,7 +33,9 @@ function eventRow(e) {
 export function events(params) {
   const { action = '', subject = '', by = '', q = '' } = params, limit = Math.min(Number(params.limit) || fewest, most)
   const answer = poll('ListEvents', { action, subject, by, query: q, limit }, refreshEvery)
-  const list = [...answer.value?.events ?? []].reverse(), silent = [...answer.value?.unreachableSites ?? [], ...answer.value?.staleSites ?? []]
+  const of = JSON.stringify([action, subject, by, q])
+  shown = { of, value: answer.value ?? (shown.of === of && limit > fewest ? shown.value : undefined) }
+  const list = [...shown.value?.events ?? []].reverse(), silent = [...answer.value?.unreachableSites ?? [], ...answer.value?.staleSites ?? []]
   /** @param {Record<string, string>} change */
   const go = change => () => { location.hash = href('history', { ...params, limit: '', ...change }) }
   return [
@@ -40,6 +48,6 @@ export function events(params) {
     silent.length > 0 && notice('warn', `Events at ${silent.join(', ')} may be missing, for want of an answer or a quorum.`),
     h('section.card', { id: 'events' },
       list.length ? table(['When', 'Site', 'By', 'Action', 'Subject', 'Detail'], list.map(eventRow)) : empty(answer.value ? 'No event matches.' : 'Asking the sites…'),
-      answer.value?.more && h('footer', {}, limit < most ? button('Show more', go({ limit: String(limit * 4) })) : muted('For earlier ones, run ', h('code', {}, 'driftdesk events'), '.'))),
+      shown.value?.more && h('footer', {}, !answer.value ? muted('Asking the sites…') : limit < most ? button('Show more', go({ limit: String(limit * 4) }), { id: 'more' }) : muted('For earlier ones, run ', h('code', {}, 'driftdesk events'), '.'))),
   ]
 }

@@ -15,19 +15,28 @@ function direction(label, load) {
   return h('div', {}, h('span', {}, label), muted(text), meter(shares(load), `${label}: ${text}`))
 }
 
+/**
+ * Returns what the drain itself will warn of, so that the operator knows beforehand.
+ * @param {string} target
+ */
+function caution(target) {
+  const down = cluster.sites.find(k => target.startsWith(`${k.site.name}/`))?.site.nodes?.filter(n => !n.up && n.name !== target).map(n => n.name) ?? []
+  return down.length > 0 && notice('warn', `${down.join(' and ')} ${down.length > 1 ? 'are' : 'is'} not up, so stopping ${target} as well may cost the site its quorum, and desktops their disks.`)
+}
+
 /** @param {Known} known @param {Site | ClusterNode} target */
 function drainButton(known, { name, draining, desktops = 0 }) {
   if (!may('admin') || isOld(known)) return null
-  const [label, act] = draining ? ['Undrain', () => undrain(name)] : ['Drain', () => drain(name, plural(desktops, 'desktop'))]
+  const [label, act] = draining ? ['Undrain', () => undrain(name)] : ['Drain', () => drain(name, plural(desktops, 'desktop'), () => caution(name))]
   return button(`${label}…`, act, { 'aria-label': `${label} ${name}` })
 }
 
-/** @param {Known} known @param {ClusterNode} n */
-function nodeRow(known, n) {
+/** @param {Known} known @param {ClusterNode} n @param {Drain} [drain] */
+function nodeRow(known, n, drain) {
   const memory = n.memoryBytes ? `${bytes(n.memoryUsedBytes)} of ${bytes(n.memoryBytes)}` : bytes(n.memoryUsedBytes), part = num(n.memoryUsedBytes) / num(n.memoryBytes)
   return row({ 'data-key': n.name },
     [h('span.name', {}, n.name), muted(n.name === known.site.leader ? ' leader' : n.voter && ' voter'), h('small.line.muted.prose', {}, n.release)],
-    h('span.prose', {}, badge(!known.heard ? 'unknown' : (isOld(known) ? 'was ' : '') + (n.up ? 'up' : 'down')), n.draining && badge('draining')),
+    h('span.prose', {}, badge(!known.heard ? 'unknown' : (isOld(known) ? 'was ' : '') + (n.up ? 'up' : 'down')), n.draining && badge(drain?.done ? 'drained' : 'draining')),
     known.heard ? h('a', { href: href('desktops', { site: known.site.name, q: n.name }) }, count(n.desktops ?? 0)) : '–',
     known.heard && [h('small.line.muted', {}, memory), n.memoryBytes && meter([[part > 0.9 ? 'warn' : 'idle', part]], memory)],
     drainButton(known, n))
@@ -35,7 +44,8 @@ function nodeRow(known, n) {
 
 /** @param {Drain} d */
 const drainNotice = d => notice(d.obstacles || d.cautions ? 'warn' : d.done ? 'good' : 'busy',
-  h('b', { id: `drain ${d.target}` }, d.done ? `${d.target} is drained.` : `Draining ${d.target}: ${count(d.desktops ?? 0)} of ${plural(d.desktopsAtStart ?? 0, 'desktop')} left, ${d.moving ?? 0} moving.`),
+  h('b', { id: `drain ${d.target}` }, d.done ? `${d.target} is drained.`
+    : `Draining ${d.target}: ${plural(num(d.desktops) - num(d.deleted), 'desktop')}${d.deleted ? ` and ${count(d.deleted)} deleted` : ''} left, ${d.moving ?? 0} moving.`),
   [...d.obstacles ?? [], ...d.cautions ?? []].map(text => h('span.line', {}, text)))
 
 /** @param {Known} known */
@@ -48,7 +58,7 @@ function siteCard(known) {
     site.alarms?.map(text => notice('warn', text)),
     drains?.map(drainNotice),
     h('div.uplink', {}, direction('In', known.in), direction('Out', known.out)),
-    table(['Node', 'State', '#Desktops', 'Memory', '#'], nodes.map(n => nodeRow(known, n))))
+    table(['Node', 'State', '#Desktops', 'Memory', '#'], nodes.map(n => nodeRow(known, n, drains?.find(d => d.target === n.name)))))
   element.setAttribute('data-key', site.name)
   element.classList.toggle('old', old)
   return element

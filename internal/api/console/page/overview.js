@@ -36,7 +36,7 @@ function totals(moves) {
   const old = sum(sites.filter(isOld), k => k.site.desktops)
   const freezes = moves.filter(m => m.freeze).map(m => seconds(m.freeze)).sort((a, b) => a - b)
   return figures([
-    ['Sites answering', h('span', { id: 'sites' }, `${fresh.length} of ${sites.length}`), `${up} of ${plural(nodes.length, 'node')} up`],
+    ['Sites answering', h('span', { id: 'sites' }, `${fresh.filter(k => !isSilent(k)).length} of ${sites.length}`), `${up} of ${plural(nodes.length, 'node')} up`],
     ['Desktops', h('a', { id: 'total', href: href('desktops') }, count(sum(sites, k => k.site.desktops))),
       old ? `${count(old)} as last heard` : degraded ? `${count(degraded)} short of replicas` : 'none short of replicas'],
     ['Out of reach', [tally('unreachable', sum(sites, k => isSilent(k) ? k.site.desktops : k.site.unreachableDesktops)), silent.some(k => !k.heard) && '+'],

@@ -11,7 +11,7 @@ interface ClusterNode { name: string, up?: boolean, voter?: boolean, release?: s
 interface Site {
   name: string, error?: string, leader?: string, nodes?: ClusterNode[], alarms?: string[]
   desktops?: number, moves?: number, degradedDesktops?: number, draining?: boolean, movesPaused?: boolean
-  copyAheadOff?: boolean, rebootedDesktops?: number, unreachableDesktops?: number
+  copyAheadOff?: boolean, uplinkMbit?: number, rebootedDesktops?: number, unreachableDesktops?: number
 }
 
 interface LinkLoad { capacity?: Uint64, moves?: Uint64, copyingAhead?: Uint64, users?: Uint64, fromSites?: Record<string, Uint64> }
@@ -40,7 +40,7 @@ interface MoveFigures {
 }
 
 interface LinkReport {
-  site: string, direction: string, moves: MoveFigures, madeLate?: number, moveSeries: Uint64[], copyAheadSeries: Uint64[], userSeries: Uint64[]
+  site: string, direction: string, moves: MoveFigures, madeLate?: number, neededCapacity?: Uint64, moveSeries: Uint64[], copyAheadSeries: Uint64[], userSeries: Uint64[]
   use: { moveBytes?: Uint64, copyAheadBytes?: Uint64, userBytes?: Uint64, capacity?: Uint64, full?: Duration, longestQueue?: number }
 }
 
@@ -72,7 +72,7 @@ interface SiteSkew { site: string, named?: boolean, desktops?: number, lacks?: {
 
 interface ImageSkew { name?: string, layers: string[], sizeBytes?: Uint64, sites: SiteSkew[] }
 
-interface Drain { target: string, operator?: string, done?: boolean, desktopsAtStart?: number, desktops?: number, moving?: number, obstacles?: string[], cautions?: string[] }
+interface Drain { target: string, operator?: string, done?: boolean, desktopsAtStart?: number, desktops?: number, moving?: number, deleted?: number, obstacles?: string[], cautions?: string[] }
 
 interface ClusterEvent {
   site: string, seq: Uint64, time: Timestamp, by?: string, byUser?: boolean, action: string, subject?: string, detail?: string
@@ -96,7 +96,7 @@ interface Procedures {
   ]
   ListMoves: [{ site?: string, user?: string, desktop?: string, late?: boolean, slowest?: boolean, since?: Timestamp, limit: number }, { moves?: Move[] }]
   ReportRush: [{ site: string, since?: Timestamp }, RushReport]
-  ForecastRush: [{ linkMbit: Record<string, number>, commuters: number }, { expected: RushReport, sites?: SiteForecast[], late?: Move[], staying?: number, unmeasured?: number }]
+  ForecastRush: [{ linkMbit: Record<string, number>, commuters: number }, { expected: RushReport, sites?: SiteForecast[], late?: Move[], staying?: number, unmeasured?: number, closedSites?: string[] }]
   ForecastMove: [{ name: string, to: string }, Forecast]
   RequestMove: [{ id: string, name: string, to: string, seen?: string }, { move: Move }]
   PrepareMove: [{ name: string, site: string, seen?: string }, {}]

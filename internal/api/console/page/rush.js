@@ -42,7 +42,9 @@ function linkCard(links, chosen, params) {
     count(counted(l.moves)), shareBadge(l.moves.onTimePercent), l.madeLate ? h('b', {}, count(l.madeLate)) : '0', l.moves.wait ? span(seconds(l.moves.wait.median)) : '–',
     count(num(l.use.longestQueue)), l.use.capacity ? rate(l.use.capacity) : '–', seconds(l.use.full) ? span(seconds(l.use.full)) : '–',
     bytes(l.use.moveBytes), bytes(l.use.copyAheadBytes), bytes(l.use.userBytes)))
-  return card('Links', muted('The one that made the most moves late comes first'), h('div', { id: 'links' },
+  const needs = links.slice(0, rows.length).filter(l => l.neededCapacity)
+    .map(l => notice('warn', h('b', {}, linkName(l)), ` needed a capacity of at least ${rate(l.neededCapacity)} to carry what its moves sent on time.`))
+  return card('Links', muted('The one that made the most moves late comes first'), needs, h('div', { id: 'links' },
     table(['Link', '#Moves', '#On time', '#Made late', '#Median wait', '#Longest queue', '#Capacity', '#Full for', '#For moves', '#Ahead', '#For users'], rows)),
   links.length > rows.length && h('footer', {}, button(`Show all ${links.length}`, () => narrow({ links: 'all' }))))
 }
@@ -78,6 +80,8 @@ function report(params) {
   const links = (r.links ?? []).filter(l => counted(l.moves) + carried(l) > 0)
     .sort((a, b) => num(b.madeLate) - num(a.madeLate) || num(b.moves.late) - num(a.moves.late) || carried(b) - carried(a))
   const chosen = links.find(l => linkName(l) === params.link) ?? links[0]
+  const idle = r.unreachableSites ? `The links of ${r.unreachableSites.join(', ')} cannot be shown without an answer from there.`
+    : counted(r.total) > 0 ? 'No link has figures for that time.' : `No link was used in that time, and ${plural(num(r.total.uncounted), 'move')} did not count.`
   return [
     tools,
     staleness(answer),
@@ -85,8 +89,8 @@ function report(params) {
     r.lostSites && notice('warn', `Declared lost: ${r.lostSites.join(', ')}. Moves that ended there are left out.`),
     r.truncatedSites && notice('warn', `The history at ${r.truncatedSites.join(', ')} does not reach back that far.`),
     totals(r),
-    ...links.length ? [charts(r, [chosen]), linkCard(links, chosen, params), moveCard(r, params)]
-      : [h('section.card', {}, empty(`No link was used in that time, and ${plural(num(r.total.uncounted), 'move')} did not count.`))],
+    ...links.length ? [charts(r, [chosen]), linkCard(links, chosen, params)] : [h('section.card', {}, empty(idle))],
+    (links.length > 0 || counted(r.total) > 0) && moveCard(r, params),
   ]
 }
 

@@ -127,10 +127,11 @@ export const silentSites = () => cluster.sites.filter(isSilent).map(k => k.site.
  * @template {keyof Procedures} P
  * @param {P} procedure @param {Procedures[P][0]} request @param {number} everyMs
  * @param {number} [hours] if given, each call is about this many hours before it
+ * @param {string} [basis] is all else that the answer depends on; when it changes, the answer is dropped
  * @returns {Answer<Procedures[P][1]>}
  */
-export function poll(procedure, request, everyMs, hours) {
-  const key = JSON.stringify([procedure, request, hours])
+export function poll(procedure, request, everyMs, hours, basis) {
+  const key = JSON.stringify([procedure, request, hours, basis])
   const p = polls.get(key) ?? { wanted: true, stop: new AbortController() }
   async function repeat() {
     let due = 0, asked = ''
