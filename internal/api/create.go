@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/guest/standin"
 )
 
 const defaultMemory = 256 << 20
@@ -138,7 +139,9 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 		ID: id, Guest: q.GetGuest(), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(), Layers: image.Layers, DiskBytes: image.Size,
 		MemoryBytes: int64(min(cmp.Or(q.GetMemoryBytes(), defaultMemory), math.MaxInt64)),
 	}
-	if spec.Guest == "" {
+	if spec.Guest == "" && choice.Harmless(spec.Args) {
+		spec.Guest = standin.Command
+	} else if spec.Guest == "" {
 		content, err := s.inspect(ctx, image.Layers)
 		if err != nil {
 			return spec, err

@@ -138,6 +138,9 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 
 // kindOn chooses for a row that names no guest. Of the flags only a workload has a say, since the others are for whichever rows are virtual machines.
 func (v *inventory) kindOn(image *apiv1.Image, flags guestWish) (string, error) {
+	if flags.profile != nil && choice.Harmless(*flags.profile) {
+		return standin.Command, nil
+	}
 	disk, err := v.content(image)
 	if err != nil {
 		return "", err

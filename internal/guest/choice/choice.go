@@ -35,3 +35,9 @@ func Choose(disk Content, asked string) (kind, args string, _ error) {
 	}
 	return "", "", fmt.Errorf("has %s, which this workload would write over: to allow that, name the guest %s", disk.Name, standin.Command)
 }
+
+// Harmless reports whether Args are those of a stand-in that never uses its disk. Choose then gives the same for any disk, which need not be read.
+func Harmless(asked string) bool {
+	var profile workload.Profile
+	return config.Decode([]byte(asked), &profile) == nil && profile.DiskOff
+}

@@ -22,6 +22,7 @@ func TestAStandInThatNobodyNamedWritesOverNothing(t *testing.T) {
 	} {
 		kind, args, err := Choose(c.disk, c.asked)
 		assert.Equal(t, []any{c.kind, c.args, c.kind == refused}, []any{kind, args, err != nil}, "%+v: %v", c, err)
+		assert.Equal(t, c.asked == idle, Harmless(c.asked))
 	}
 }
 
