@@ -33,11 +33,11 @@ func removeIfAbandoned(dir string) error {
 	hasState := func() bool { _, err := os.Stat(statePath(dir)); return err == nil }
 	lock, err := os.Open(dir)
 	if err != nil {
-		return nil //nolint:nilerr // it has just gone, or is another user's
+		return nil // it has just gone, or is another user's
 	}
 	defer lock.Close()
 	if !hasState() || unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || !hasState() {
-		return nil //nolint:nilerr // it is in use
+		return nil // it is in use
 	}
 	return os.RemoveAll(dir)
 }

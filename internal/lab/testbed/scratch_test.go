@@ -12,7 +12,7 @@ func TestANewFolderTakesThePlaceOfThoseOfKilledClusters(t *testing.T) {
 	parent := t.TempDir()
 	running, err := claim(filepath.Join(parent, "demo-1"))
 	require.NoError(t, err)
-	defer running.release()
+	defer func() { require.NoError(t, running.release()) }()
 	kept := []string{"demo-1/lab-cluster", "demo-2/logs", "demo-mine/lab-cluster", "lab-cluster"}
 	for _, path := range append(kept, "demo-3/lab-cluster") {
 		require.NoError(t, os.MkdirAll(filepath.Join(parent, path), 0o700))
