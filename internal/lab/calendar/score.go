@@ -51,7 +51,7 @@ func (t *Timeline) Score(r *report.Report, runs [][]Run) {
 func (t *Timeline) trip(steps []*Step, index int, runs []Run) report.Trip {
 	s := steps[index]
 	trip := report.Trip{
-		Desktop: s.Person.Name, Day: s.Day, Kind: tripKinds[s.Action], Site: string(s.Site), FirstVisit: s.Person.FirstVisit, At: report.Millis(s.At),
+		Desktop: s.Person.Name, Day: s.Day, Kind: s.Action.Kind(), Site: string(s.Site), FirstVisit: s.Person.FirstVisit, At: report.Millis(s.At),
 	}
 	sites := []cluster.Site{s.Site, s.Person.Start} // the second is where the user comes from
 	if index > 0 {

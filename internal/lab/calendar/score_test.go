@@ -79,7 +79,7 @@ func TestTheReportsNewFields(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(data), `{"desktop":"staff-1","day":0,"kind":"morning","site":"town","first_visit":false,"wait_ms":null,"in_failure":false,`)
 	require.Contains(t, string(data), `"moved_while_connected":0`)
-	require.Contains(t, r.Summary(), "On time: 50.0% of 2 trips; 1 desktops never came")
+	require.Contains(t, r.Summary(), "On time: 50.0% of 2 trips; the desktop never came for 1")
 }
 
 func TestTripsBeforeTheMeasureCountForNothing(t *testing.T) {

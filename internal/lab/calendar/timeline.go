@@ -70,8 +70,11 @@ func (a Action) String() string { return actionNames[a] }
 
 var tripKinds = [len(actionNames)]report.TripKind{Arrive: report.Morning, Return: report.Evening, Sit: report.Sitting}
 
+// Kind returns the kind of trip that the action is, if it is one.
+func (a Action) Kind() report.TripKind { return tripKinds[a] }
+
 // Asks reports whether the user wants the desktop at the step's site.
-func (a Action) Asks() bool { return tripKinds[a] != "" }
+func (a Action) Asks() bool { return a.Kind() != "" }
 
 // A Step is one thing that happens.
 type Step struct {

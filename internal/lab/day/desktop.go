@@ -18,11 +18,12 @@ const clockChecks = 16
 
 // A desktop is one, with what its host does for it.
 type desktop struct {
-	world  *world
-	number int // which chooses its node at each site
-	memory int64
-	screen int64   // bytes a second, to a user who waits
-	whole  float64 // bytes of a first visit
+	world   *world
+	number  int // which chooses its node at each site
+	memory  int64
+	screen  int64 // bytes a second, to a user who waits
+	whole   bulk  // of a first visit
+	stopped bool  // by a fault
 
 	state    state
 	site     *site
@@ -32,6 +33,7 @@ type desktop struct {
 	review   timer
 	pending  *request
 	watched  clock.Time // since when its host has
+	arrived  func()     // if not nil, is called after each move
 }
 
 // A request is for a move.
@@ -44,7 +46,14 @@ type request struct {
 	expires timer
 }
 
-func (w *world) addDesktop(number int, at *site, memory int64, whole float64, pools []pool) *desktop {
+// describe completes a request's entry in the report, as it ends.
+func (r *request) describe(entry report.Move, now clock.Time, outcome report.Outcome, reason string) report.Move {
+	entry.Outcome, entry.Reason, entry.Took = outcome, reason, report.Millis(now.Sub(r.asked))
+	entry.Pauses, entry.WireBytes = r.pauses, uint64(r.bytes)
+	return entry
+}
+
+func (w *world) addDesktop(number int, at *site, memory int64, whole bulk, pools []pool) *desktop {
 	d := &desktop{world: w, number: number, memory: memory, whole: whole, site: at, previous: at, watched: w.now}
 	d.routine.Site, d.state.at = at.name, w.now
 	for _, p := range pools {
@@ -57,20 +66,26 @@ func (w *world) addDesktop(number int, at *site, memory int64, whole float64, po
 func (d *desktop) aim() {
 	w := d.world
 	var prospects []policy.Prospect
-	if d.review.stop(); d.pending == nil {
+	free := !d.stopped && !d.site.silent && !d.site.held
+	if d.review.stop(); d.pending == nil && free {
 		prospects = d.routine.Prospects(w.wall(), w.scale, w.due)
 	}
 	for _, s := range d.senders {
 		wanted := d.pending != nil && d.pending.to == s.flow.to || slices.ContainsFunc(prospects, func(p policy.Prospect) bool { return p.Site == s.flow.to.name })
-		if !wanted || s.flow.from != d.site {
+		if !wanted || s.flow.from != d.site || !free || s.flow.to.silent {
 			s.stop()
 		}
 	}
-	if d.pending != nil {
-		d.senderTo(d.pending.to).move(d.pending)
+	if r := d.pending; r != nil && !d.stopped && !d.site.silent && !r.to.silent {
+		s := d.senderTo(r.to)
+		if s.show(); free {
+			s.move(r)
+		}
 	}
 	for _, p := range prospects {
-		d.senderTo(w.sites[p.Site]).copyAhead(p)
+		if to := w.sites[p.Site]; !to.silent {
+			d.senderTo(to).copyAhead(p)
+		}
 	}
 	if len(prospects) > 0 {
 		d.review.set(w, w.stretch(w.scale.Clock(policy.ReviewEvery), prospects[0].Leaves), d.aim)
@@ -127,13 +142,15 @@ func (d *desktop) arrive(to *site, asked clock.Time, bytes float64) {
 	w := d.world
 	d.state.advance(w.now)
 	d.state.copies = slices.DeleteFunc(d.state.copies, func(r *replica) bool { return r.site == to })
-	d.state.copyAt(d.site, 0)
+	d.state.copyAt(d.site, bulk{})
 	d.state.forget()
 	d.end(report.Arrived, "")
 	d.routine.Hints = slices.DeleteFunc(d.routine.Hints, func(h policy.Hint) bool { return h.Site == to.name })
 	d.routine.Site, d.routine.Trips = to.name, travel.WithTrip(d.routine.Trips, policy.Trip{From: d.site.name, To: to.name, Asked: w.zero.Add(time.Duration(asked)), Took: w.now.Sub(asked), Bytes: int64(bytes)}, 0)
 	d.previous, d.site, d.watched = d.site, to, w.now
-	d.rehost()
+	if d.rehost(); d.arrived != nil {
+		d.arrived()
+	}
 }
 
 // rehost makes the senders start afresh.

@@ -18,8 +18,8 @@ func (r *run) inject(phase *scenario.Phase, f *scenario.Fault) {
 	for _, site := range r.plan.Sites {
 		if f.Kind == scenario.SlowLink && (site.Name == node.Site() || slices.Contains(f.Sites, site.Name)) {
 			entry.Target = string(site.Name)
-			w.setUplink(w.sites[site.Name], uplinkOf(site, f.Mbit, phase.Shaped))
-			w.after(f.For, func() { w.setUplink(w.sites[site.Name], uplinkOf(site, site.UplinkMbit, phase.Shaped)) })
+			w.setRates(site, f.Mbit, phase.Shaped)
+			w.after(f.For, func() { w.setRates(site, site.UplinkMbit, phase.Shaped) })
 		}
 	}
 	r.report.Faults = append(r.report.Faults, entry)

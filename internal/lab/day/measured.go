@@ -77,7 +77,9 @@ func Play(ctx context.Context, c Cluster) (Result, error) {
 	w := newWorld(c.Now, c.Scale, c.Due)
 	w.coarse = true
 	for _, name := range slices.Sorted(maps.Keys(c.Sites)) {
-		w.setUplink(w.addSite(name, c.Sites[name].Nodes, measuredDelay), c.Sites[name].Uplink)
+		s := w.addSite(name, c.Sites[name].Nodes, measuredDelay)
+		w.setUplink(&s.up, c.Sites[name].Uplink)
+		w.setUplink(&s.down, c.Sites[name].Uplink)
 	}
 	r := Result{Outcomes: make([][]Outcome, len(c.Desktops)), Period: c.Until.Sub(c.Now) / measuredPeriods, Traffic: map[cluster.Site][]Traffic{}}
 	desktops := make([]*desktop, len(c.Desktops))
@@ -124,11 +126,11 @@ func (d *direction) take(w *world) float64 {
 // so that it always converges: a forecast foresees no refusal.
 func (w *world) addMeasured(number int, m Desktop, outcomes []Outcome) *desktop {
 	changing := func(leg Leg) pool { return pool{size: m.Whole, perPage: textBytes, replaced: leg.Churn / m.Whole} }
-	d := w.addDesktop(number, w.sites[m.Routine.Site], m.Memory, m.Whole, []pool{changing(m.Legs[0])})
+	d := w.addDesktop(number, w.sites[m.Routine.Site], m.Memory, bulk{bytes: m.Whole}, []pool{changing(m.Legs[0])})
 	d.routine = m.Routine
 	d.routine.Hints = slices.Clone(m.Routine.Hints) // which an arrival changes in place
 	for _, name := range slices.Sorted(maps.Keys(m.Lacks)) {
-		d.state.copyAt(w.sites[name], m.Lacks[name])
+		d.state.copyAt(w.sites[name], bulk{bytes: m.Lacks[name]})
 	}
 	w.after(0, d.aim)
 	for i, leg := range m.Legs {
@@ -140,7 +142,7 @@ func (w *world) addMeasured(number int, m Desktop, outcomes []Outcome) *desktop 
 					d.state.replace(0, changing(m.Legs[i+1]))
 				}
 			}
-			d.state.copyAt(move.to, m.Whole).still += m.Hot
+			d.state.copyAt(move.to, d.whole).still += m.Hot
 			d.ask(move, 0)
 		})
 	}

@@ -32,15 +32,22 @@ func (s *sender) move(r *request) {
 	if s.request == r {
 		return
 	}
-	w := s.world
 	s.endRound()
 	s.look.stop()
-	if s.prospect, s.request = nil, r; s.desktop.screen > 0 {
+	s.prospect, s.request = nil, r
+	(&migration{sender: s}).next()
+}
+
+// show sends the desktop's screen to a user who waits for it, or ends that if there is no screen any more.
+func (s *sender) show() {
+	switch w := s.world; {
+	case s.desktop.screen == 0:
+		w.close(w.now, s.users)
+	case !s.users.open:
 		w.want(w.now, s.users, policy.Need{Class: policy.UserClass, Floor: s.desktop.screen}, w.now)
 		s.users.send(w.now, math.MaxInt64)
 		s.users.most = s.desktop.screen
 	}
-	(&migration{sender: s}).next()
 }
 
 func (m *migration) reached(t clock.Time) bool { return t != 0 && t <= m.sender.world.now }
@@ -98,7 +105,7 @@ func (m *migration) round(bytes float64) {
 			cold[i] = everyHistory
 		}
 	}
-	capacity := min(s.flow.from.uplink.Goodput(), s.flow.to.uplink.Goodput())
+	capacity := min(s.flow.from.up.uplink.Goodput(), s.flow.to.down.uplink.Goodput())
 	r := &round{choice: cold}
 	if r.bytes, _ = st.lack(s.replica, cold); !policy.LongRound(int64(r.bytes), capacity) {
 		r.bytes, r.choice = bytes, nil

@@ -2,6 +2,7 @@ package day
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/report"
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -28,12 +31,16 @@ type site struct {
 	name     cluster.Site
 	nodes    []cluster.Node
 	delay    time.Duration // one way, to the metro core
-	uplink   policy.Uplink
 	up, down direction
+	reported report.Traffic
+
+	silent bool // no other site can reach it
+	held   bool // its desktops may not leave, nor be copied ahead
 }
 
 type direction struct {
 	site     *site
+	uplink   policy.Uplink
 	schedule policy.Schedule
 	stale    bool    // it must plan again
 	sending  []*flow // that have a rate
@@ -194,7 +201,7 @@ func (n *network) report(now clock.Time) {
 func (n *network) plan(now clock.Time) bool {
 	for _, d := range n.stale {
 		d.stale = false
-		for _, g := range d.schedule.Plan(now, d.site.uplink) {
+		for _, g := range d.schedule.Plan(now, d.uplink) {
 			f := n.flows[g.Flow.Number]
 			f.claim.Granted(now, d.site.nodes[0], g)
 			n.touch(f)
@@ -205,12 +212,36 @@ func (n *network) plan(now clock.Time) bool {
 	return planned
 }
 
-// setUplink changes what the site's schedulers share out.
-func (w *world) setUplink(s *site, uplink policy.Uplink) {
+// setUplink changes what one of a site's schedulers shares out.
+func (w *world) setUplink(d *direction, uplink policy.Uplink) {
 	uplink.OnTime, uplink.Scale = w.due, w.scale
-	s.uplink = uplink
-	w.replan(&s.up)
-	w.replan(&s.down)
+	d.uplink = uplink
+	w.replan(d)
+}
+
+// setRates holds a site's link to a rate, or to its own if that is lower. Nodes have one setting for both directions, the scenario's uplink_mbit,
+// so a faster way in goes unused. They are taken to find a slower one, and other tenants' share, at once.
+func (w *world) setRates(site scenario.Site, mbit float64, copyAhead bool) {
+	set := func(d *direction, mbit float64) {
+		w.setUplink(d, policy.Uplink{Rate: int64(max(mbit-site.OtherMbit, 0.1) * policy.Mbit), CopyAhead: copyAhead})
+	}
+	set(&w.sites[site.Name].up, min(mbit, site.UplinkMbit))
+	set(&w.sites[site.Name].down, min(mbit, site.UplinkMbit, site.DownlinkMbit))
+}
+
+// traffic returns what each site's link has carried since it last did.
+func (w *world) traffic() map[string]report.Traffic {
+	links := map[string]report.Traffic{}
+	for _, name := range slices.Sorted(maps.Keys(w.sites)) {
+		s := w.sites[name]
+		for _, f := range slices.Concat(s.up.sending, s.down.sending) {
+			f.progress(w.now)
+		}
+		total := report.Traffic{UpBytes: uint64(s.up.carried), DownBytes: uint64(s.down.carried)}
+		links[string(name)] = report.Traffic{UpBytes: total.UpBytes - s.reported.UpBytes, DownBytes: total.DownBytes - s.reported.DownBytes}
+		s.reported = total
+	}
+	return links
 }
 
 func (w *world) addSite(name cluster.Site, nodes int, delay time.Duration) *site {

@@ -24,7 +24,7 @@ type Options struct {
 	// Churn then comes evenly through its phase, and not at its start.
 	TrueSize bool
 
-	Commuters, Churn float64 // factors for each group's count, and for the phases' churn
+	Commuters, Churn float64 // factors for each group's count, and for the churn
 
 	// Those that are not zero replace the scenario's own keys. Recurring churn is only in phases without moves.
 	RecurringPercent, WrongHints, ScreenKbitS float64
@@ -41,6 +41,14 @@ func (o Options) check(s *scenario.Scenario) error {
 	}
 	if o.WrongHints > 0 && len(s.Sites) < 3 {
 		return errors.New("wrong hints need a third site")
+	}
+	for _, g := range s.Groups {
+		if g.Trace() != "" && g.Count > 0 {
+			return fmt.Errorf("group %s replays a trace, which cannot be simulated", g.Name)
+		}
+	}
+	if s.Calendar != nil && (o.Days > 1 || o.RecurringPercent > 0 || o.WrongHints > 0) {
+		return errors.New("days, recurring churn and wrong hints are for phases, and this scenario has a calendar")
 	}
 	var length time.Duration
 	for _, phase := range s.Phases {

@@ -72,7 +72,7 @@ func poolsOf(p workload.Profile) []pool {
 	pools := []pool{
 		memoryPool:  {size: pages * perPage, perPage: perPage, replaced: scattered * rewrites, touched: scattered, whole: true, alike: touchPool},
 		touchPool:   {size: pages * page.Size, perPage: perTouch, replaced: scattered * perTouch / page.Size, touched: scattered},
-		overlayPool: {size: blocks * perBlock, perPage: perBlock, whole: true},
+		overlayPool: {size: blocks * perBlock, perPage: perBlock, disk: true, whole: true},
 	}
 	if p.HotDrift > 0 { // each page that the hot set leaves is sent once
 		pools[touchPool].replaced += hot / time.Duration(p.HotDrift).Seconds() * hotPageBytes / pools[touchPool].size
@@ -84,7 +84,7 @@ func poolsOf(p workload.Profile) []pool {
 	// A write covers a run of blocks. The likeliest runs lie apart, until they would be a good part of the overlay.
 	written, run := p.DiskWriteKiBS*1024/page.Size, max((p.DiskWriteKiB[0]+p.DiskWriteKiB[1])/2*1024/page.Size, 1)
 	rest := bands(p.Zipf, blocks, math.Floor(blocks/run/4), func(width, share float64) {
-		pools = append(pools, pool{size: width * run * perBlock, perPage: perBlock, whole: true, replaced: written * (1 - newWrites) * share / (width * run)})
+		pools = append(pools, pool{size: width * run * perBlock, perPage: perBlock, disk: true, whole: true, replaced: written * (1 - newWrites) * share / (width * run)})
 	})
 	pools[overlayPool].replaced = written * (newWrites + (1-newWrites)*rest) / blocks
 	return pools

@@ -2,7 +2,6 @@ package day
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 // sunday is when a run begins: the evening before a working week.
 var sunday = time.Date(2027, 1, 3, 21, 0, 0, 0, time.UTC)
 
-// A run plays one scenario.
+// A run plays a scenario's phases.
 type run struct {
 	world    *world
 	plan     *scenario.Plan
@@ -31,21 +30,25 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 		return nil, err
 	}
 	size := o.apply(s)
-	scale := policy.Scale(s.TimeScale)
-	r := &run{
-		world: newWorld(sunday, scale, scale.Clock(policy.OnTime)), plan: s.Plan(), options: o, standIns: map[*scenario.Desktop]*standIn{},
-		report: &report.Report{Scenario: s.Name, Seed: s.Seed, TimeScale: s.TimeScale, Simulated: true, Valid: true, Shaper: "simulated", DataFS: "simulated"},
+	result := &report.Report{Scenario: s.Name, Seed: s.Seed, TimeScale: s.TimeScale, Simulated: true, Valid: true, Shaper: "simulated", DataFS: "simulated"}
+	if s.Calendar != nil {
+		return result, newMonth(s, size, o, result).play(ctx)
 	}
-	for _, site := range s.Sites {
-		r.world.addSite(site.Name, site.Nodes, site.Delay)
-	}
+	r := &run{world: worldOf(s, sunday), plan: s.Plan(), options: o, standIns: map[*scenario.Desktop]*standIn{}, report: result}
 	for i, d := range r.plan.Desktops {
-		if d.Profile.Trace != "" {
-			return nil, fmt.Errorf("group %s replays a trace, which cannot be simulated", d.Group.Name)
-		}
 		r.standIns[d] = newStandIn(r.world, i, d, size, o.ScreenKbitS)
 	}
 	return r.report, r.play(ctx)
+}
+
+// worldOf returns a world with a scenario's sites.
+func worldOf(s *scenario.Scenario, start time.Time) *world {
+	scale := policy.Scale(s.TimeScale)
+	w := newWorld(start, scale, scale.Clock(policy.OnTime))
+	for _, site := range s.Sites {
+		w.addSite(site.Name, site.Nodes, site.Delay)
+	}
+	return w
 }
 
 func (r *run) play(ctx context.Context) error {
@@ -74,7 +77,7 @@ func (r *run) play(ctx context.Context) error {
 func (r *run) playPhase(phase *scenario.Phase) {
 	w := r.world
 	for repeat := range phase.Repeat {
-		began, before := w.now, r.traffic()
+		began := w.now
 		r.prepare(phase)
 		for _, f := range phase.Faults {
 			w.after(f.At, func() { r.inject(phase, f) })
@@ -83,10 +86,7 @@ func (r *run) playPhase(phase *scenario.Phase) {
 			r.schedule(phase, request)
 		}
 		w.runUntil(began.Add(phase.Length), func() bool { return r.pending == 0 || r.options.Days > 1 && phase.Shaped })
-		entry := report.Phase{Name: phase.Name, Length: report.Millis(w.now.Sub(began)), Links: r.traffic()}
-		for name, was := range before {
-			entry.Links[name] = report.Traffic{UpBytes: entry.Links[name].UpBytes - was.UpBytes, DownBytes: entry.Links[name].DownBytes - was.DownBytes}
-		}
+		entry := report.Phase{Name: phase.Name, Length: report.Millis(w.now.Sub(began)), Links: w.traffic()}
 		if r.lastDay() || !phase.Shaped {
 			r.report.Phases = append(r.report.Phases, entry)
 		}
@@ -95,22 +95,10 @@ func (r *run) playPhase(phase *scenario.Phase) {
 
 func (r *run) lastDay() bool { return r.day+1 >= r.options.Days }
 
-func (r *run) traffic() map[string]report.Traffic {
-	links := map[string]report.Traffic{}
-	for _, site := range r.plan.Sites {
-		s := r.world.sites[site.Name]
-		for _, f := range slices.Concat(s.up.sending, s.down.sending) {
-			f.progress(r.world.now)
-		}
-		links[string(site.Name)] = report.Traffic{UpBytes: uint64(s.up.carried), DownBytes: uint64(s.down.carried)}
-	}
-	return links
-}
-
 // prepare does all that comes before a phase's clock starts.
 func (r *run) prepare(phase *scenario.Phase) {
 	for _, site := range r.plan.Sites {
-		r.world.setUplink(r.world.sites[site.Name], uplinkOf(site, site.UplinkMbit, phase.Shaped))
+		r.world.setRates(site, site.UplinkMbit, phase.Shaped)
 	}
 	switches := r.plan.Switches(phase)
 	for _, d := range r.plan.Desktops {
@@ -123,11 +111,6 @@ func (r *run) prepare(phase *scenario.Phase) {
 			r.standIns[d].churn(&phase.Churns[i], r.plan.RecurEvery())
 		}
 	}
-}
-
-// uplinkOf returns what a site's schedulers find that they can share out.
-func uplinkOf(site scenario.Site, mbit float64, shaped bool) policy.Uplink {
-	return policy.Uplink{Rate: int64(max(mbit-site.OtherMbit, 0.1) * policy.Mbit), CopyAhead: shaped}
 }
 
 // schedule makes a request and its hints when they are due. In a phase that is not shaped, a move takes no time.
@@ -154,9 +137,7 @@ func (r *run) schedule(phase *scenario.Phase, q scenario.Request) {
 		move := &request{to: destination()}
 		entry.From, entry.To = string(d.site.name), string(move.to.name)
 		move.ended = func(outcome report.Outcome, reason string) {
-			entry.Outcome, entry.Reason, entry.Took = outcome, reason, report.Millis(w.now.Sub(move.asked))
-			entry.Pauses, entry.WireBytes = move.pauses, uint64(move.bytes)
-			r.report.Moves, r.pending = append(r.report.Moves, entry), r.pending-1
+			r.report.Moves, r.pending = append(r.report.Moves, move.describe(entry, w.now, outcome, reason)), r.pending-1
 		}
 		limit := phase.Deadline
 		if r.options.Days > 1 { // nobody cancels a real commuter's move

@@ -146,7 +146,7 @@ func (s *sender) lookIn(wait time.Duration) {
 
 func (s *sender) lookAhead() {
 	w := s.world
-	if !s.flow.from.uplink.CopyAhead && s.session == closed {
+	if !s.flow.from.up.uplink.CopyAhead && s.session == closed {
 		s.hangUp()
 		s.lookIn(policy.ShortestLook)
 		return

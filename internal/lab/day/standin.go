@@ -35,9 +35,9 @@ func (s *standIn) sized(p workload.Profile) workload.Profile {
 	return p
 }
 
-// firstVisit returns the bytes of a desktop that has just booted.
-func (s *standIn) firstVisit() float64 {
-	return s.bootedMemory() + pagesOf(s.profile.OverlayMiB)*bytesOf(s.profile.OverlayMix)
+// firstVisit returns all of a desktop that has just booted.
+func (s *standIn) firstVisit() bulk {
+	return bulk{s.bootedMemory() + pagesOf(s.profile.OverlayMiB)*bytesOf(s.profile.OverlayMix), s.bootedMemory()}
 }
 
 func (s *standIn) bootedMemory() float64 {
@@ -82,7 +82,7 @@ func (s *standIn) churn(c *scenario.Churn, recurEvery time.Duration) {
 			p.spread, p.until = -math.Log1p(-min(share, 0.999))/c.Over.Seconds(), until
 		}
 	}
-	s.whole += (st.pools[memoryPool].size - (s.whole - s.firstVisit() + s.bootedMemory())) * c.MemoryPercent / 100
+	s.whole.bytes += (st.pools[memoryPool].size - (s.whole.bytes - s.firstVisit().bytes + s.bootedMemory())) * c.MemoryPercent / 100
 	if recurs == 0 {
 		return
 	}
@@ -101,13 +101,18 @@ func (s *standIn) renew() {
 	}
 }
 
-// reboot gives the desktop new memory, on another node.
-func (s *standIn) reboot() {
+// handOver gives the desktop to another node of its site, which knows nothing of how it changes.
+func (s *standIn) handOver() {
 	s.rehost()
 	s.state.advance(s.world.now)
 	s.state.forget()
-	for _, r := range s.state.copies {
-		r.still += s.bootedMemory()
-	}
 	s.watched = s.world.now
+}
+
+// reboot gives the desktop new memory, on another node.
+func (s *standIn) reboot() {
+	s.handOver()
+	for _, r := range s.state.copies {
+		r.still, r.boot = r.still+s.bootedMemory(), r.boot+s.bootedMemory()
+	}
 }

@@ -17,6 +17,8 @@ type byHistory [histories]float64 // bytes
 type pool struct {
 	size, perPage float64 // bytes
 
+	disk bool // and not memory
+
 	// whole says that a page which has changed is sent whole, and not as a small difference. If so, alike is another pool of the same pages, or zero.
 	whole bool
 	alike int
@@ -37,6 +39,10 @@ type state struct {
 	pools  []pool
 	copies []*replica
 	at     clock.Time // up to which it has changed
+
+	// overwrites says that a page of the memoryPool that is replaced takes with it all else that a copy lacked of that page.
+	// That is a few percent in a day, which phases leave out, and half of what a copy lacks after some weeks.
+	overwrites bool
 }
 
 // A replica is what one site holds.
@@ -44,6 +50,9 @@ type replica struct {
 	site  *site
 	still float64     // bytes that it lacks of what does not change, such as all of a first visit
 	holds []byHistory // of each pool
+
+	// Parts of still: memory that has never been copied, and what a boot and a patch brought.
+	memory, boot, patch float64
 }
 
 func (s *state) add(p pool) int {
@@ -72,6 +81,9 @@ func (s *state) advance(now clock.Time) {
 		if replaced > 0 || first > 0 || p.touched > 0 {
 			s.change(i, first, replaced, -math.Expm1(-p.touched*elapsed))
 		}
+		if i == memoryPool && s.overwrites {
+			s.overwrite(replaced)
+		}
 	}
 	s.at = now
 }
@@ -88,6 +100,16 @@ func (s *state) change(i int, first, replaced, touched float64) {
 			held[k] *= 1 - replaced
 		}
 		held.rise(touched, touched)
+	}
+}
+
+// overwrite lets copies off a share of the small writes and the bulk memory that they lack.
+func (s *state) overwrite(share float64) {
+	for _, r := range s.copies {
+		r.still, r.memory, r.boot = r.still-(r.memory+r.boot)*share, r.memory*(1-share), r.boot*(1-share)
+		for k, bytes := range &s.pools[touchPool].bytes {
+			r.holds[touchPool][k] += (bytes - r.holds[touchPool][k]) * share
+		}
 	}
 }
 
@@ -129,14 +151,29 @@ func (s *state) forget() {
 	}
 }
 
-// copyAt returns a site's copy. If there is none, it makes one that lacks so many bytes of what does not change, and is up to date with the rest.
-func (s *state) copyAt(at *site, whole float64) *replica {
+// discardMemory leaves no copy lacking any of it.
+func (s *state) discardMemory() {
+	for _, r := range s.copies {
+		r.still, r.memory, r.boot = max(r.still-r.memory-r.boot, 0), 0, 0
+		for i := range s.pools {
+			if !s.pools[i].disk {
+				r.holds[i] = s.pools[i].bytes
+			}
+		}
+	}
+}
+
+// A bulk is bytes that do not change.
+type bulk struct{ bytes, memory float64 } // the second is a part of the first
+
+// copyAt returns a site's copy. If there is none, it makes one that lacks a bulk, and is up to date with the rest.
+func (s *state) copyAt(at *site, whole bulk) *replica {
 	for _, r := range s.copies {
 		if r.site == at {
 			return r
 		}
 	}
-	r := &replica{site: at, still: whole}
+	r := &replica{site: at, still: whole.bytes, memory: whole.memory}
 	for _, p := range s.pools {
 		r.holds = append(r.holds, p.bytes)
 	}
@@ -189,7 +226,9 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 		return
 	}
 	share := min(bytes/lacking, 1)
-	r.still *= 1 - share
+	for _, bytes := range [...]*float64{&r.still, &r.memory, &r.boot, &r.patch} {
+		*bytes *= 1 - share
+	}
 	for i := range s.pools {
 		s.deliverPool(r, c, i, share)
 	}
@@ -227,5 +266,5 @@ func (s *state) replace(i int, next pool) {
 			r.holds[i][k] *= next.size / p.size
 		}
 	}
-	p.size, p.perPage, p.replaced, p.touched, p.whole = next.size, next.perPage, next.replaced, next.touched, next.whole
+	p.size, p.perPage, p.replaced, p.touched, p.whole, p.disk = next.size, next.perPage, next.replaced, next.touched, next.whole, next.disk
 }

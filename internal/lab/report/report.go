@@ -70,7 +70,7 @@ type Move struct {
 	Desktop      string   `json:"desktop"`
 	Group        string   `json:"group"`
 	Phase        string   `json:"phase"`
-	Day          int      `json:"day,omitempty"` // from 1, where several are simulated
+	Day          int      `json:"day,omitempty"` // from 1, where several are simulated, or a calendar's
 	Measured     bool     `json:"measured"`
 	From         string   `json:"from"`
 	To           string   `json:"to"`

@@ -1,7 +1,9 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -28,9 +30,10 @@ type Trip struct {
 	Kind       TripKind `json:"kind"`
 	Site       string   `json:"site"`
 	FirstVisit bool     `json:"first_visit"`
-	Wait       *Millis  `json:"wait_ms"`    // nil if the desktop never came
-	InFailure  bool     `json:"in_failure"` // an event other than a patch was in force at one of its sites during the wait
-	At         Millis   `json:"at_ms"`      // from the calendar's beginning
+	Wait       *Millis  `json:"wait_ms"`       // nil if the desktop never came
+	InFailure  bool     `json:"in_failure"`    // an event other than a patch was in force at one of its sites during the wait
+	At         Millis   `json:"at_ms"`         // from the calendar's beginning
+	Why        string   `json:"why,omitempty"` // it was late, where the simulator can tell
 }
 
 // IsLate reports whether a trip's desktop took over 15 true minutes to run at its site.
@@ -90,18 +93,36 @@ func (r *Report) tripSummary() string {
 		}
 	}
 	_ = table.Flush() // a strings.Builder takes every write
+	out.WriteString(r.whyLate())
 	if all := r.Punctuality(nil); all.Trips > 0 {
 		fmt.Fprintf(&out, "\nOn time: %.1f%% of %d trips", all.Percent(), all.Trips)
 	} else {
 		out.WriteString("\nNo trip was measured")
 	}
 	if slices.ContainsFunc(r.Trips, func(t Trip) bool { return t.Wait == nil }) {
-		fmt.Fprintf(&out, "; %d desktops never came", r.Punctuality(func(t Trip) bool { return t.Wait == nil }).Late)
+		fmt.Fprintf(&out, "; the desktop never came for %d", r.Punctuality(func(t Trip) bool { return t.Wait == nil }).Late)
 	}
 	if moved := r.MovedWhileConnected; moved != nil && *moved > 0 {
 		fmt.Fprintf(&out, "; %d were moved away from a connected user", *moved)
 	}
 	return out.String()
+}
+
+func (r *Report) whyLate() string {
+	counts := map[string]int{}
+	for _, t := range r.Trips {
+		if t.Why != "" {
+			counts[t.Why]++
+		}
+	}
+	var parts []string
+	for _, why := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
+		parts = append(parts, fmt.Sprint(why, " ", counts[why]))
+	}
+	if parts == nil {
+		return ""
+	}
+	return "\nWhy they were late: " + strings.Join(parts, ", ")
 }
 
 func (r *Report) trueWait(t Trip) time.Duration {

@@ -58,6 +58,9 @@ type Group struct {
 	profile *profile
 }
 
+// Trace returns the name of the one that the group's desktops boot from, if any.
+func (g *Group) Trace() string { return g.profile.least.Trace }
+
 // A Phase is a stretch of a run.
 type Phase struct {
 	Name     string

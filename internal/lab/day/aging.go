@@ -1,0 +1,87 @@
+package day
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/lab/scenario"
+	"github.com/driftdesk/driftdesk/internal/policy"
+)
+
+// An agingStandIn lives for weeks. It churns by its use, is patched and rebooted, and grows dearer to copy as its memory fills.
+type agingStandIn struct {
+	*standIn
+	churns     scenario.UseChurn
+	factor     float64 // for those
+	fullScreen int64   // while its user is connected
+	aged       clock.Time
+}
+
+func newAgingStandIn(m *month, number int, d *scenario.Desktop) *agingStandIn {
+	s := &agingStandIn{standIn: newStandIn(m.world, number, d, m.size, m.options.ScreenKbitS), churns: d.Churn, factor: cmp.Or(m.options.Churn, 1), aged: m.now}
+	s.fullScreen, s.state.overwrites = s.screen, true
+	s.use(false)
+	return s
+}
+
+// use says whether the user is connected from now on.
+func (s *agingStandIn) use(connected bool) {
+	s.age()
+	churn, screen := s.churns.Idle, int64(0)
+	if connected {
+		churn, screen = s.churns.InUse, s.fullScreen
+	}
+	s.screen = screen
+	for i, percent := range map[int]float64{memoryPool: churn.MemoryPercent, overlayPool: churn.OverlayPercent} {
+		p := &s.state.pools[i]
+		p.spread, p.until = -math.Log1p(-min(percent*s.factor/100, 0.999))/s.world.scale.Clock(policy.Hour).Seconds(), math.MaxInt64
+	}
+}
+
+// age brings up to date what a first copy takes. A page costs what was last written over it, and the small writes that it has had since.
+func (s *agingStandIn) age() {
+	now, memory, touches := s.world.now, &s.state.pools[memoryPool], &s.state.pools[touchPool]
+	if len(s.state.copies) > 0 {
+		s.state.advance(now)
+	} else {
+		s.state.at = now // which is quicker, and nothing has watched it
+	}
+	pages, elapsed := memory.size/memory.perPage, now.Sub(s.aged).Seconds()
+	rewrites, touched := memory.replaced+memory.spread, touches.replaced
+	if rate := rewrites + touched; rate > 0 {
+		settled := pages * (rewrites*memory.perPage + touched*page.Size) / rate
+		grown := (settled - s.whole.memory) * -math.Expm1(-rate*elapsed)
+		s.whole = bulk{s.whole.bytes + grown, s.whole.memory + grown}
+	}
+	s.aged = now
+}
+
+// patch writes so much to new places on the disk. The desktop must be halted, or a round under way would count as sending it.
+func (s *agingStandIn) patch(sizeMiB float64) {
+	bytes := pagesOf(sizeMiB*s.size) * bytesOf(s.profile.OverlayMix)
+	s.whole.bytes += bytes
+	for _, r := range s.state.copies {
+		r.still, r.patch = r.still+bytes, r.patch+bytes
+	}
+}
+
+// boot replaces the memory of a halted desktop. What copies lacked of the old is no longer needed.
+func (s *agingStandIn) boot() {
+	s.age()
+	s.state.discardMemory()
+	s.whole = bulk{s.whole.bytes - s.whole.memory + s.bootedMemory(), s.bootedMemory()}
+	s.reboot()
+}
+
+// update writes a patch, and then reboots.
+func (s *agingStandIn) update(sizeMiB float64) {
+	wasStopped := s.stopped
+	s.stopped = true
+	s.aim()
+	s.patch(sizeMiB)
+	s.boot()
+	s.stopped = wasStopped
+	s.aim()
+}
