@@ -75,11 +75,13 @@ func (c *Claim) Reset() { c.need, c.told, c.grants = nil, Need{}, [2]heldGrant{}
 func (c *Claim) Redirect(to cluster.Node) { c.to, c.news = to, c.news || to != c.to }
 
 // Want says what the flow has to send, counting from now, and since when it has been waiting to.
-func (c *Claim) Want(now clock.Time, need Need, since clock.Time) {
+// It reports whether that is news to its schedulers.
+func (c *Claim) Want(now clock.Time, need Need, since clock.Time) (news bool) {
 	was := c.told
-	c.news = c.news || c.need == nil || need.Class != was.Class || need.Spare != was.Spare || need.Class == UserClass || need.Bytes > 2*was.Bytes ||
+	news = c.need == nil || need.Class != was.Class || need.Spare != was.Spare || need.Class == UserClass || need.Bytes > 2*was.Bytes ||
 		apart(need.Worth, was.Worth) || c.Status(now).Rate == 0 && 2*need.Bytes < was.Bytes
-	c.need, c.since = &need, since
+	c.need, c.since, c.news = &need, since, c.news || news
+	return news
 }
 
 // apart reports whether a change is large enough to tell a scheduler of at once.

@@ -39,7 +39,7 @@ func compareRanks(a, b *entry) int {
 // rankWaiting puts the flows that someone waits for in order, and returns how many come before copying ahead.
 // Both of a flow's schedulers work from the same figures, so they seldom wait for each other.
 func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
-	room, moves := total, s.scratch[:0]
+	room, moves := total, s.scratch.moves[:0]
 	for _, e := range s.waiting {
 		switch e.Class {
 		case CutoverClass:
@@ -58,7 +58,7 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 		}
 	}
 	slices.SortFunc(s.waiting, compareRanks)
-	s.scratch = moves
+	s.scratch.moves = moves
 	first, _ := slices.BinarySearchFunc(s.waiting, late, func(e *entry, at standing) int { return cmp.Compare(e.rank.standing, at) })
 	return first
 }
@@ -73,16 +73,22 @@ func (s *Schedule) affordable(moves []*entry, uplink Uplink, rate int64) []*entr
 	if len(moves) == 0 {
 		return moves
 	}
-	useful, before := s.useful(), []int64{0}
-	for i, e := range useful {
-		before = append(before, before[i]+e.Bytes)
-	}
-	return slices.DeleteFunc(slices.Clone(moves), func(e *entry) bool {
+	useful, before, kept := s.ahead.useful(), append(s.scratch.before[:0], 0), s.scratch.kept[:0]
+	left := func(bytes int64) int64 { return rate - int64(float64(bytes)/uplink.Scale.Clock(restOfRush).Seconds()) }
+	for _, e := range moves {
+		if e.rank = e.lateRank(uplink, rate); OnLink(e.Bytes, rate) > e.slack(uplink) {
+			continue // even with all of the link
+		}
 		better := sort.Search(len(useful), func(i int) bool { return useful[i].Worth < worthUnit/float64(e.Bytes) })
-		left := rate - int64(float64(before[better])/uplink.Scale.Clock(restOfRush).Seconds())
-		e.rank = e.lateRank(uplink, rate)
-		return OnLink(e.Bytes, left) > e.slack(uplink)
-	})
+		for last := len(before) - 1; last < better && left(before[last]) > 0; last++ { // beyond that, nothing is left either
+			before = append(before, before[last]+useful[last].Bytes)
+		}
+		if OnLink(e.Bytes, left(before[min(better, len(before)-1)])) <= e.slack(uplink) {
+			kept = append(kept, e)
+		}
+	}
+	s.scratch.before, s.scratch.kept = before, kept
+	return kept
 }
 
 // slack returns the time that is left for a move's rounds, if it is to be on time.

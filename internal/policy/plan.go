@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A plan is one pass down a schedule's flows, in order.
@@ -25,59 +24,20 @@ type plan struct {
 	// someone late, so the link is kept full at some cost to the moves that are under way.
 	crowded bool
 
-	place    int   // moves so far
-	before   int64 // and their bytes
-	behind   bool  // before now includes the useful copies ahead
-	called   counts[cluster.Site]
-	sessions counts[cluster.Node]
+	place  int   // moves so far
+	before int64 // and their bytes
+	behind bool  // before now includes the useful copies ahead
 }
 
-// counts is a map for the few keys of one plan.
-type counts[K comparable] []count[K]
-
-type count[K comparable] struct {
-	key K
-	n   int64
-}
-
-func (c counts[K]) of(key K) int64 {
-	for _, entry := range c {
-		if entry.key == key {
-			return entry.n
-		}
-	}
-	return 0
-}
-
-func (c *counts[K]) add(key K) {
-	for i := range *c {
-		if (*c)[i].key == key {
-			(*c)[i].n++
-			return
-		}
-	}
-	*c = append(*c, count[K]{key, 1})
-}
-
-func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) *plan {
-	p := &plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total)}
-	if p.lanes.count(s.waiting, total); uplink.CopyAhead {
-		p.lanes.count(s.ahead, total)
-		p.crowded = exceed(s.useful(), carried(total, uplink.OnTime))
-	}
+func newPlan(s *Schedule, now clock.Time, uplink Uplink, total int64) plan {
+	p := plan{Schedule: s, now: now, uplink: uplink, total: total, users: newShare(s.waiting, total, s.scratch.uses[:0]), lanes: lanes{total: total}}
+	s.scratch.uses = p.users.uses
+	p.crowded = uplink.CopyAhead && s.ahead.usefulBytes > carried(total, uplink.OnTime)
 	if p.crowded && len(s.waiting) == 0 {
 		p.total = total * fullPerMille / goodputPerMille
 	}
 	p.left = p.total - p.users.kept(total)
 	return p
-}
-
-// exceed reports whether some flows come to more than so many bytes.
-func exceed(flows []*entry, bytes int64) bool {
-	return slices.ContainsFunc(flows, func(e *entry) bool {
-		bytes -= e.Bytes
-		return bytes < 0
-	})
 }
 
 func (p *plan) full() bool { return p.left < p.total/smallestSharePart }
@@ -88,12 +48,10 @@ func (p *plan) offerAll(flows []*entry) {
 	}
 }
 
-// offerLate deals with the moves that wait for some copies ahead, and tells them of that wait.
-func (p *plan) offerLate(flows, behind []*entry) {
+// offerLate deals with the moves that wait for the useful copies ahead, and tells them of that wait.
+func (p *plan) offerLate(flows []*entry) {
 	if p.behind = len(flows) > 0 && p.uplink.CopyAhead; p.behind {
-		for _, e := range behind {
-			p.before += e.Bytes
-		}
+		p.before += p.ahead.usefulBytes
 	}
 	p.offerAll(flows)
 }
@@ -120,9 +78,9 @@ func (p *plan) offer(e *entry) {
 	switch {
 	case rate == 0:
 	case e.Limit == 0:
-		p.called.add(e.Peer)
+		*e.peer.called.in(p.seq)++
 	default:
-		takeSession(&p.sessions, e)
+		takeSession(e.end.sessions.in(p.seq), e)
 	}
 	if e.Class == CutoverClass || e.Class == MoveClass {
 		p.place, p.before = p.place+1, p.before+e.Bytes
@@ -130,12 +88,10 @@ func (p *plan) offer(e *entry) {
 }
 
 // takeSession counts the flow against its node's sessions if it needs one, and reports false if none is left.
-func takeSession(taken *counts[cluster.Node], e *entry) bool {
-	free := !e.Session || taken.of(e.node()) < mostSessions
+func takeSession(taken *int64, e *entry) bool {
+	free := !e.Session || *taken < mostSessions
 	if free && e.Session {
-		for range e.weight() {
-			taken.add(e.node())
-		}
+		*taken += e.weight()
 	}
 	return free
 }
@@ -152,9 +108,9 @@ func (p *plan) rateFor(e *entry) int64 {
 		return p.level
 	case p.full():
 		return 0
-	case queued && e.Limit == 0 && p.called.of(e.Peer) >= mostLanes:
+	case queued && e.Limit == 0 && *e.peer.called.in(p.seq) >= mostLanes:
 		return 0 // its other end will take earlier flows first
-	case queued && e.Session && p.sessions.of(e.node()) >= mostSessions:
+	case queued && e.Session && *e.end.sessions.in(p.seq) >= mostSessions:
 		return 0
 	}
 	// A flow that is counted as using little is offered little more, since others are offered the same room.
@@ -174,9 +130,9 @@ func (p *plan) lane(e *entry) (rate int64, narrow bool) {
 	case !e.short(p.total):
 		return 0, false
 	case move && e.rank.standing == timely:
-		return max(p.total/p.lanes.of(e, p.crowded), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
+		return max(p.total/p.lanesOf(e), int64(dueMargin*float64(e.Bytes)/max(e.slack(p.uplink), lookahead).Seconds())), true
 	}
-	return p.total / p.lanes.of(e, p.crowded), true
+	return p.total / p.lanesOf(e), true
 }
 
 // answer sends a grant if the flow has asked, if its rate or its nearness is news, or if it seems not to have heard that its turn has come.

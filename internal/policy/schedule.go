@@ -3,10 +3,10 @@ package policy
 import (
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A Schedule shares out one direction of one uplink. It is soft state, which demands rebuild.
@@ -23,9 +23,11 @@ type Schedule struct {
 
 	flows    map[FlowID]*entry
 	waiting  []*entry // that someone waits for: cutovers, users and moves
-	ahead    []*entry // in order
+	ahead    backlog
 	attended []*entry // that hold a grant, or are owed an answer
-	scratch  []*entry
+	peers    map[cluster.Site]*peer
+	ends     map[cluster.Node]*end
+	scratch  scratch
 	swept    clock.Time
 
 	capacity capacity
@@ -33,8 +35,48 @@ type Schedule struct {
 	seq      uint64
 }
 
+// scratch is memory that each plan uses again.
+type scratch struct {
+	moves, kept  []*entry
+	before, uses []int64
+}
+
+// A peer is what a schedule counts of the flows to or from one other site, and an end of those of one of its own nodes.
+type (
+	peer struct {
+		called, heldMoves tally
+		heldAhead         int64
+	}
+	end struct{ sessions, wanted tally }
+)
+
+// A tally is a count that lasts for one plan.
+type tally struct {
+	plan uint64
+	n    int64
+}
+
+func (t *tally) in(plan uint64) *int64 {
+	if t.plan != plan {
+		*t = tally{plan: plan}
+	}
+	return &t.n
+}
+
+func lookUp[K comparable, V any](m *map[K]*V, key K) *V {
+	if *m == nil {
+		*m = map[K]*V{}
+	}
+	if (*m)[key] == nil {
+		(*m)[key] = new(V)
+	}
+	return (*m)[key]
+}
+
 type entry struct {
 	Demand
+	peer     *peer
+	end      *end
 	heard    clock.Time
 	grant    Grant      // the last sent
 	sent     clock.Time // when that was
@@ -60,12 +102,18 @@ func (s *Schedule) Take(now clock.Time, d Demand) {
 	case d.Sent != e.Sent: // but not at first, or a new scheduler would count all that the flow has ever sent
 		s.count(now, traffic{d.Class, d.Flow.Node.Site()}, d.Sent-e.Sent)
 	}
-	if e.heard, e.asked = now, !d.Done; d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth && d.Spare == e.Spare {
-		e.Demand = d
-	} else {
+	e.heard, e.asked = now, !d.Done
+	switch same := d.Done == e.Done && d.Class == e.Class && d.Worth == e.Worth && d.Spare == e.Spare; {
+	case !same:
 		s.unlist(e)
-		e.Demand = d
+		s.update(e, d)
 		s.list(e)
+	case !d.Done && d.Class == AheadClass:
+		s.ahead.count(e, -1)
+		s.update(e, d)
+		s.ahead.count(e, 1)
+	default:
+		s.update(e, d)
 	}
 	if d.Done {
 		e.grant = Grant{}
@@ -73,38 +121,38 @@ func (s *Schedule) Take(now clock.Time, d Demand) {
 	s.attend(e)
 }
 
+func (s *Schedule) update(e *entry, d Demand) {
+	if e.peer == nil || d.Peer != e.Peer || d.node() != e.node() {
+		e.peer, e.end = lookUp(&s.peers, d.Peer), lookUp(&s.ends, d.node())
+	}
+	e.Demand = d
+}
+
 func (s *Schedule) list(e *entry) {
 	switch {
 	case e.Done:
 	case e.Class == AheadClass:
-		i, _ := slices.BinarySearchFunc(s.ahead, e, compareAhead)
-		s.ahead = slices.Insert(s.ahead, i, e)
+		s.ahead.insert(e)
 	default:
 		s.waiting = append(s.waiting, e)
 	}
 }
 
 func (s *Schedule) unlist(e *entry) {
-	list := &s.waiting
-	if e.Class == AheadClass {
-		list = &s.ahead
+	switch {
+	case e.Done:
+	case e.Class == AheadClass:
+		s.ahead.remove(e)
+	default:
+		i := slices.Index(s.waiting, e)
+		s.waiting = slices.Delete(s.waiting, i, i+1)
 	}
-	if e.Done {
-		return
-	}
-	i := slices.Index(*list, e)
-	*list = slices.Delete(*list, i, i+1)
 }
 
 func (s *Schedule) attend(e *entry) {
 	if !e.attended {
 		e.attended, s.attended = true, append(s.attended, e)
 	}
-}
-
-// useful returns the copies ahead that are not spare.
-func (s *Schedule) useful() []*entry {
-	return s.ahead[:sort.Search(len(s.ahead), func(i int) bool { return s.ahead[i].Spare })]
 }
 
 // Idle reports whether the schedule has no reason to plan before the next demand.
@@ -138,20 +186,27 @@ func (s *Schedule) expire(now clock.Time) {
 			delete(s.flows, id)
 		}
 	}
+	if s.Idle() {
+		s.peers, s.ends = nil, nil
+	}
 }
 
 // Plan offers each flow all that those before it leave, and returns the grants that should be sent.
-func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant {
+func (s *Schedule) Plan(now clock.Time, uplink Uplink) []Grant { return s.AppendPlan(nil, now, uplink) }
+
+// AppendPlan is Plan for a caller that has a slice to use again.
+func (s *Schedule) AppendPlan(grants []Grant, now clock.Time, uplink Uplink) []Grant {
 	s.expire(now)
 	s.seq = max(s.seq+1, uint64(now))
 	total := s.capacity.update(now, uplink.Goodput(), s.attended)
 	urgent := s.rankWaiting(now, uplink, total)
-	useful := len(s.useful())
+	useful := s.ahead.useful()
 	p := newPlan(s, now, uplink, total)
+	p.grants = grants
 	p.offerAll(s.waiting[:urgent])
-	p.offerAhead(s.ahead[:useful])
-	p.offerLate(s.waiting[urgent:], s.ahead[:useful])
-	p.offerAhead(s.ahead[useful:])
+	p.offerAhead(useful)
+	p.offerLate(s.waiting[urgent:])
+	p.offerAhead(s.ahead.flows[len(useful):])
 	s.attended = slices.DeleteFunc(s.attended, func(e *entry) bool {
 		if !e.Done && e.planned != s.seq {
 			p.answer(e, 0)

@@ -278,7 +278,7 @@ func (b *bench) requireSound(t require.TestingT) {
 	if urgent < 0 {
 		urgent = len(b.waiting)
 	}
-	for _, e := range slices.Concat(b.waiting[:urgent], b.ahead, b.waiting[urgent:]) {
+	for _, e := range slices.Concat(b.waiting[:urgent], b.ahead.flows, b.waiting[urgent:]) {
 		if e.Done {
 			continue
 		}

@@ -9,11 +9,12 @@ type share struct {
 	reserve int64 // for cutovers and moves
 }
 
-// newShare takes the flows that someone waits for, in order of rank.
+// newShare takes the flows that someone waits for, in order of rank, and an empty slice to fill.
 //
 // Moves keep half of the link if they can use it. Otherwise users who wait would slow the moves that
 // end their waiting, and so make more of themselves. The first keeps more if its desktop needs that to converge.
-func newShare(flows []*entry, total int64) (s share) {
+func newShare(flows []*entry, total int64, room []int64) share {
+	s := share{uses: room}
 	var moves, guaranteed int64
 	for _, e := range flows {
 		switch e.Class {
