@@ -17,18 +17,23 @@ func newLabSimulateCommand() *cobra.Command {
 		Long: `Play a scenario on a virtual clock. The nodes' own policy decides what is sent and when, and desktops and
 links are byte counts. It shows who would be on time, and checks no promise. See docs/simulator.md.`,
 		Example: `  driftdesk lab simulate scenarios/day.toml
-  driftdesk lab simulate scenarios/whole-rush.toml --true-size --days 5 --commuters 1.25`,
+  driftdesk lab simulate scenarios/whole-rush.toml --true-size --days 5 --commuters 1.25
+  driftdesk lab simulate scenarios/month.toml --seed 2`,
 	}
 	var o day.Options
 	flags := cmd.Flags()
 	flags.IntVar(&o.Days, "days", 1, "play the phases after the set-up on `N` days in a row, and measure the last")
 	flags.BoolVar(&o.TrueSize, "true-size", false, "multiply sizes and times by the scenario's time_scale")
 	flags.Float64Var(&o.Commuters, "commuters", 1, "multiply each group's count by `FACTOR`")
-	flags.Float64Var(&o.Churn, "churn", 1, "multiply the phases' churn by `FACTOR`")
+	flags.Float64Var(&o.Churn, "churn", 1, "multiply the churn by `FACTOR`")
 	flags.Float64Var(&o.RecurringPercent, "recurring-percent", 0, "make `PERCENT` of the churn recur, in phases without moves")
 	flags.Float64Var(&o.WrongHints, "wrong-hints", 0, "give a mean of `N` wrong hints before each move")
 	flags.Float64Var(&o.ScreenKbitS, "screen-kbit-s", 0, "send a screen of `RATE` to each user who waits")
+	step := flags.Duration("step", 0, fmt.Sprintf("plan a calendar's links every `TIME`, on many cores, or with 0 at each change (default %v for large calendars)", day.DefaultStep))
 	return reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
+		if flags.Changed("step") {
+			o.Step = step
+		}
 		if o.Days < 1 || o.Commuters <= 0 || o.Churn <= 0 {
 			return nil, exitf(exitUsage, "--days, --commuters and --churn must be above zero")
 		}

@@ -19,8 +19,8 @@ type agingStandIn struct {
 	aged       clock.Time
 }
 
-func newAgingStandIn(m *month, number int, d *scenario.Desktop) *agingStandIn {
-	s := &agingStandIn{standIn: newStandIn(m.world, number, d, m.size, m.options.ScreenKbitS), churns: d.Churn, factor: cmp.Or(m.options.Churn, 1), aged: m.now}
+func newAgingStandIn(w *world, number int, d *scenario.Desktop, size float64, o Options) *agingStandIn {
+	s := &agingStandIn{standIn: newStandIn(w, number, d, size, o.ScreenKbitS), churns: d.Churn, factor: cmp.Or(o.Churn, 1), aged: w.now}
 	s.fullScreen, s.state.overwrites = s.screen, true
 	s.use(false)
 	return s
@@ -34,7 +34,7 @@ func (s *agingStandIn) use(connected bool) {
 		churn, screen = s.churns.InUse, s.fullScreen
 	}
 	s.screen = screen
-	for i, percent := range map[int]float64{memoryPool: churn.MemoryPercent, overlayPool: churn.OverlayPercent} {
+	for i, percent := range [...]float64{memoryPool: churn.MemoryPercent, overlayPool: churn.OverlayPercent} {
 		p := &s.state.pools[i]
 		p.spread, p.until = -math.Log1p(-min(percent*s.factor/100, 0.999))/s.world.scale.Clock(policy.Hour).Seconds(), math.MaxInt64
 	}

@@ -114,11 +114,8 @@ func (w *world) stretch(wait time.Duration, leaves time.Time) time.Duration {
 
 // take returns the bytes that have been carried since it was last called.
 func (d *direction) take(w *world) float64 {
-	for _, f := range d.sending {
-		f.progress(w.now)
-	}
-	bytes := d.carried * payloadShare
-	d.carried = 0
+	bytes := w.carriedBy(d) * payloadShare
+	d.meter.carried = 0
 	return bytes
 }
 

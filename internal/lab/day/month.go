@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -18,7 +20,8 @@ const longestOverrun = 7 * policy.Day
 
 // A month plays a calendar, of any length.
 type month struct {
-	*world
+	*world            // has the faults' events, and all others unless there are shards
+	stepper  *stepper // or nil
 	timeline *calendar.Timeline
 	options  Options
 	size     float64 // the factor for the profiles' sizes
@@ -27,7 +30,8 @@ type month struct {
 	began   clock.Time
 	users   []*user // by their person's index; nil while there is no desktop
 	runs    [][]calendar.Run
-	waiting int // users whose desktop is not running where they are
+	moves   [][]report.Move
+	waiting atomic.Int64 // users whose desktop is not running where they are
 	causes  map[tripKey]cause
 	outages outages
 }
@@ -36,9 +40,12 @@ func newMonth(s *scenario.Scenario, size float64, o Options, result *report.Repo
 	t := calendar.Draw(s)
 	m := &month{
 		world: worldOf(s, startOf(s)), timeline: t, options: o, size: size, report: result,
-		users: make([]*user, len(t.People)), runs: make([][]calendar.Run, len(t.People)), causes: map[tripKey]cause{},
+		users: make([]*user, len(t.People)), runs: make([][]calendar.Run, len(t.People)), moves: make([][]report.Move, len(t.People)), causes: map[tripKey]cause{},
 	}
 	m.began, m.outages = m.now, newOutages(m)
+	if step := o.stepFor(t); step > 0 {
+		m.stepper = newStepper(m.world, t, step)
+	}
 	for _, site := range s.Sites {
 		m.setRates(site, site.UplinkMbit, true)
 	}
@@ -62,12 +69,16 @@ func startOf(s *scenario.Scenario) time.Time {
 func (m *month) elapsed() time.Duration { return m.now.Sub(m.began) }
 
 func (m *month) play(ctx context.Context) error {
-	t, steps := m.timeline, m.timeline.Steps
+	t, steps, worlds := m.timeline, m.timeline.Steps, []*world{m.world}
+	if m.stepper != nil {
+		defer m.stepper.crew.start()()
+		worlds = m.stepper.worlds()
+	}
 	last := t.Length + m.scale.Clock(longestOverrun)
 	if len(steps) > 0 {
 		last = max(last, steps[len(steps)-1].At+m.scale.Clock(longestOverrun))
 	}
-	over := func() bool { return m.elapsed() >= t.Length && m.waiting == 0 || m.elapsed() >= last }
+	over := func() bool { return m.elapsed() >= t.Length && m.waiting.Load() == 0 || m.elapsed() >= last }
 	for day := 0; !over(); day++ {
 		began := m.elapsed()
 		for midnight := t.Midnight(day + 1); m.elapsed() < midnight && !over(); {
@@ -81,21 +92,42 @@ func (m *month) play(ctx context.Context) error {
 			if len(steps) > 0 {
 				next = min(next, steps[0].At)
 			}
-			m.runUntil(m.began.Add(next), func() bool { return true })
-			for ; len(steps) > 0 && steps[0].At <= next; steps = steps[1:] {
+			for m.advance(m.began.Add(next)); len(steps) > 0 && steps[0].At <= m.elapsed(); steps = steps[1:] {
 				m.take(&steps[0])
 			}
 		}
-		m.report.Phases = append(m.report.Phases, report.Phase{Name: fmt.Sprint("day-", day), Length: report.Millis(m.elapsed() - began), Links: m.traffic()})
+		m.report.Phases = append(m.report.Phases, report.Phase{Name: fmt.Sprint("day-", day), Length: report.Millis(m.elapsed() - began), Links: traffic(worlds...)})
 	}
 	for _, u := range m.users {
 		if u != nil {
 			u.end(report.Late, "the run ended")
 		}
 	}
+	m.report.Moves = slices.Concat(m.moves...)
+	slices.SortStableFunc(m.report.Moves, func(a, b report.Move) int { return cmp.Compare(a.At, b.At) })
 	t.Score(m.report, m.runs)
 	m.explain()
 	return nil
+}
+
+// advance plays up to a time, or to the end of the step in which that falls.
+func (m *month) advance(end clock.Time) {
+	done := func() bool { return true }
+	if m.stepper == nil {
+		m.runUntil(end, done)
+	}
+	for m.now < end {
+		m.stepper.take()
+		m.runUntil(m.now.Add(m.stepper.step), done)
+	}
+}
+
+// worldOf returns the world that has a person's desktop.
+func (m *month) worldOf(p *calendar.Person) *world {
+	if m.stepper == nil {
+		return m.world
+	}
+	return m.stepper.shards[p.Index%shards].world
 }
 
 func (m *month) take(s *calendar.Step) {

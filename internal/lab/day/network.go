@@ -39,25 +39,43 @@ type site struct {
 }
 
 type direction struct {
-	site     *site
-	uplink   policy.Uplink
-	schedule policy.Schedule
-	stale    bool    // it must plan again
-	sending  []*flow // that have a rate
-	carried  float64 // bytes on the wire, ever
+	site   *site
+	uplink policy.Uplink
+	*scheduler
 }
 
-// A network carries flows' demands and grants. They take no time and are never lost.
+type scheduler struct {
+	schedule policy.Schedule
+	stale    bool // it must plan again
+
+	meter meter // of a world that is no shard
+
+	desk int        // that plans for it, in a stepped world
+	due  clock.Time // when that must, at the latest, unless zero
+}
+
+// A meter follows one world's flows on one direction.
+type meter struct {
+	sending []*flow // that have a rate
+	carried float64 // bytes on the wire, ever
+}
+
+// A network carries flows' demands and grants. They are never lost, and take no time unless it is a shard's.
 type network struct {
-	flows   []*flow // by number
+	shard *shard // or nil
+
+	flows   []*flow // in the order of their numbers
 	touched []*flow // whose claims may have news
+	spare   []*flow // takes turns with that
 	stale   []*direction
+	grants  []policy.Grant
 }
 
 // A flow is a place in two schedules, which one transfer after another uses.
 type flow struct {
 	claim    policy.Claim
 	from, to *site
+	meters   [2]*meter // up, then down
 	open     bool
 	touched  bool
 
@@ -68,14 +86,30 @@ type flow struct {
 	left    float64    // bytes that are being sent; see send
 	told    float64    // as of the last demand
 	changed func()     // is called when the rate or soon has changed
+
+	steppedFlow
 }
 
 func (n *network) newFlow(from, to *site, ends [2]int, changed func()) *flow {
-	f := &flow{from: from, to: to, changed: changed}
-	f.claim = policy.Claim{ID: policy.FlowID{Node: from.nodes[ends[0]%len(from.nodes)], Number: uint64(len(n.flows))}, Reliable: true}
+	f := &flow{from: from, to: to, changed: changed, meters: [2]*meter{n.meterOf(&from.up), n.meterOf(&to.down)}}
+	number := len(n.flows)
+	if n.shard != nil {
+		number = number*shards + n.shard.index
+	}
+	f.claim = policy.Claim{ID: policy.FlowID{Node: from.nodes[ends[0]%len(from.nodes)], Number: uint64(number)}, Reliable: true}
 	f.claim.Redirect(to.nodes[ends[1]%len(to.nodes)])
 	n.flows = append(n.flows, f)
 	return f
+}
+
+func (n *network) meterOf(d *direction) *meter {
+	if n.shard == nil {
+		return &d.meter
+	}
+	if n.shard.meters[d] == nil {
+		n.shard.meters[d] = &meter{}
+	}
+	return n.shard.meters[d]
 }
 
 func (f *flow) roundTrip() time.Duration { return 2 * (f.from.delay + f.to.delay) }
@@ -88,7 +122,7 @@ func (f *flow) warmUp() time.Duration {
 
 func (n *network) want(now clock.Time, f *flow, need policy.Need, since clock.Time) {
 	f.open = true
-	f.claim.Want(now, need, since)
+	f.wants = f.claim.Want(now, need, since) || f.wants
 	n.touch(f)
 }
 
@@ -102,7 +136,8 @@ func (n *network) close(now clock.Time, f *flow) {
 	if f.open {
 		f.send(now, 0)
 		n.tell(now, f, true)
-		f.open, f.soon = false, false
+		f.reports.stop()
+		f.open, f.soon, f.steppedFlow = false, false, steppedFlow{}
 		f.claim.Reset()
 		f.setRate(0)
 	}
@@ -111,28 +146,37 @@ func (n *network) close(now clock.Time, f *flow) {
 // send sets how many bytes are being sent from now on, and returns how many of the last were not.
 func (f *flow) send(now clock.Time, bytes float64) (unsent float64) {
 	f.progress(now)
-	unsent, f.left, f.told = f.left, bytes, bytes
+	unsent, f.left, f.told, f.size = f.left, bytes, bytes, bytes
+	if bytes > 0 && f.lead > 0 {
+		f.makeUp(f.rate, f.spend(f.lead))
+	}
 	return unsent
 }
 
 func (f *flow) progress(now clock.Time) {
 	sent := min(float64(min(f.rate, cmp.Or(f.most, f.rate)))*now.Sub(f.since).Seconds(), f.left)
-	f.left, f.since = f.left-sent, now
+	f.since = now
+	f.count(sent)
+}
+
+func (f *flow) count(sent float64) {
+	f.left -= sent
 	f.claim.Revise(-int64(sent))
 	f.carry(sent)
 }
 
 func (f *flow) carry(bytes float64) {
-	f.from.up.carried += bytes / payloadShare
-	f.to.down.carried += bytes / payloadShare
+	for _, m := range f.meters {
+		m.carried += bytes / payloadShare
+	}
 }
 
 func (f *flow) setRate(rate int64) {
-	for _, d := range [...]*direction{&f.from.up, &f.to.down} {
+	for _, m := range f.meters {
 		if f.rate == 0 && rate > 0 {
-			d.sending = append(d.sending, f)
+			m.sending = append(m.sending, f)
 		} else if f.rate > 0 && rate == 0 {
-			d.sending = slices.DeleteFunc(d.sending, func(other *flow) bool { return other == f })
+			m.sending = slices.DeleteFunc(m.sending, func(other *flow) bool { return other == f })
 		}
 	}
 	f.rate = rate
@@ -142,21 +186,29 @@ func (n *network) tell(now clock.Time, f *flow, done bool) {
 	f.progress(now)
 	up, down, _ := f.claim.Tell(now, policy.Unhindered, done)
 	f.told = f.left
+	if n.shard != nil {
+		n.shard.post(f, up, down)
+		return
+	}
 	f.from.up.schedule.Take(now, up)
 	f.to.down.schedule.Take(now, down)
 	n.replan(&f.from.up)
 	n.replan(&f.to.down)
 }
 
+// replan has a direction planned again, though no demand has changed.
 func (n *network) replan(d *direction) {
-	if !d.stale {
+	if n.shard != nil {
+		n.shard.send(letter{to: d, urgency: planSoon})
+	} else if !d.stale {
 		d.stale, n.stale = true, append(n.stale, d)
 	}
 }
 
 // settle exchanges demands and grants until nobody has news, and then tells each flow whose rate has changed.
+// A shard leaves that to its next step.
 func (n *network) settle(now clock.Time) {
-	for len(n.touched) > 0 || len(n.stale) > 0 {
+	for n.shard == nil && (len(n.touched) > 0 || len(n.stale) > 0) {
 		for exchange := range mostExchanges {
 			for _, f := range n.touched {
 				if f.open && f.claim.Due(now) <= now {
@@ -171,25 +223,30 @@ func (n *network) settle(now clock.Time) {
 			}
 		}
 		touched := n.touched
-		n.touched = nil
+		n.touched, n.spare = n.spare[:0], touched
 		for _, f := range touched {
 			f.touched = false
 		}
 		for _, f := range touched {
-			if status := f.claim.Status(now); status.Rate != f.rate || status.Soon() != f.soon {
-				f.progress(now)
-				f.setRate(status.Rate)
-				f.soon = status.Soon()
-				f.changed()
-			}
+			f.heed(now)
 		}
+	}
+}
+
+// heed acts on the flow's grants.
+func (f *flow) heed(now clock.Time) {
+	if status := f.claim.Status(now); status.Rate != f.rate || status.Soon() != f.soon {
+		f.progress(now)
+		f.setRate(status.Rate)
+		f.soon = status.Soon()
+		f.changed()
 	}
 }
 
 // report stands for the demands that a sending flow repeats: it tells the schedulers that are about to plan of any real progress.
 func (n *network) report(now clock.Time) {
 	for _, d := range n.stale {
-		for _, f := range d.sending {
+		for _, f := range d.meter.sending {
 			if f.progress(now); f.most == 0 && f.left < f.told*0.9 {
 				n.tell(now, f, false)
 			}
@@ -201,7 +258,8 @@ func (n *network) report(now clock.Time) {
 func (n *network) plan(now clock.Time) bool {
 	for _, d := range n.stale {
 		d.stale = false
-		for _, g := range d.schedule.Plan(now, d.uplink) {
+		n.grants = d.schedule.AppendPlan(n.grants[:0], now, d.uplink)
+		for _, g := range n.grants {
 			f := n.flows[g.Flow.Number]
 			f.claim.Granted(now, d.site.nodes[0], g)
 			n.touch(f)
@@ -229,15 +287,24 @@ func (w *world) setRates(site scenario.Site, mbit float64, copyAhead bool) {
 	set(&w.sites[site.Name].down, min(mbit, site.UplinkMbit, site.DownlinkMbit))
 }
 
-// traffic returns what each site's link has carried since it last did.
-func (w *world) traffic() map[string]report.Traffic {
+// carriedBy returns the bytes that the world's flows have ever put on a direction.
+func (w *world) carriedBy(d *direction) float64 {
+	m := w.meterOf(d)
+	for _, f := range m.sending {
+		f.progress(w.now)
+	}
+	return m.carried
+}
+
+// traffic returns what each site's link has carried since it last did, in some worlds that have the same sites.
+func traffic(worlds ...*world) map[string]report.Traffic {
 	links := map[string]report.Traffic{}
-	for _, name := range slices.Sorted(maps.Keys(w.sites)) {
-		s := w.sites[name]
-		for _, f := range slices.Concat(s.up.sending, s.down.sending) {
-			f.progress(w.now)
+	for _, name := range slices.Sorted(maps.Keys(worlds[0].sites)) {
+		s := worlds[0].sites[name]
+		var total report.Traffic
+		for _, w := range worlds {
+			total.UpBytes, total.DownBytes = total.UpBytes+uint64(w.carriedBy(&s.up)), total.DownBytes+uint64(w.carriedBy(&s.down))
 		}
-		total := report.Traffic{UpBytes: uint64(s.up.carried), DownBytes: uint64(s.down.carried)}
 		links[string(name)] = report.Traffic{UpBytes: total.UpBytes - s.reported.UpBytes, DownBytes: total.DownBytes - s.reported.DownBytes}
 		s.reported = total
 	}
@@ -249,7 +316,9 @@ func (w *world) addSite(name cluster.Site, nodes int, delay time.Duration) *site
 	for i := range nodes {
 		s.nodes = append(s.nodes, cluster.Node(string(name)+"/"+strconv.Itoa(i+1)))
 	}
-	s.up, s.down = direction{site: s, schedule: policy.Schedule{Reliable: true}}, direction{site: s, schedule: policy.Schedule{Reliable: true}}
+	for _, d := range [...]*direction{&s.up, &s.down} {
+		*d = direction{site: s, scheduler: &scheduler{schedule: policy.Schedule{Reliable: true}}}
+	}
 	w.sites[name] = s
 	return s
 }

@@ -8,11 +8,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
 
 // MostDays is the longest that may be simulated.
 const MostDays = 366
+
+// DefaultStep is that of a calendar with over mostUnstepped commuters. journal/month-simulator.md compares others.
+const DefaultStep, mostUnstepped = 250 * time.Millisecond, 2000
+
+const shortestStep, longestStep = 10 * time.Millisecond, 10 * time.Second
 
 // Options change a scenario before it is played. Their zero value changes nothing.
 type Options struct {
@@ -28,6 +34,9 @@ type Options struct {
 
 	// Those that are not zero replace the scenario's own keys. Recurring churn is only in phases without moves.
 	RecurringPercent, WrongHints, ScreenKbitS float64
+
+	// Step, unless it is nil, says how often a calendar's schedulers plan. At zero they do so at each demand.
+	Step *time.Duration
 }
 
 func (o Options) check(s *scenario.Scenario) error {
@@ -50,6 +59,9 @@ func (o Options) check(s *scenario.Scenario) error {
 	if s.Calendar != nil && (o.Days > 1 || o.RecurringPercent > 0 || o.WrongHints > 0) {
 		return errors.New("days, recurring churn and wrong hints are for phases, and this scenario has a calendar")
 	}
+	if step := o.Step; step != nil && *step != 0 && (s.Calendar == nil || *step < shortestStep || *step > longestStep) {
+		return fmt.Errorf("a step must be 0, or for a calendar from %v to %v", shortestStep, longestStep)
+	}
 	var length time.Duration
 	for _, phase := range s.Phases {
 		length += phase.Length * time.Duration(phase.Repeat)
@@ -63,6 +75,23 @@ func (o Options) check(s *scenario.Scenario) error {
 		return fmt.Errorf("the phases take %v of true time, so they cannot be played once a day", time.Duration(float64(length)*s.TimeScale))
 	}
 	return nil
+}
+
+// stepFor steps a calendar that has too many commuters for one core. One that is sped up needs finer time than steps give.
+func (o Options) stepFor(t *calendar.Timeline) time.Duration {
+	if o.Step != nil {
+		return *o.Step
+	}
+	var commuters int
+	for _, g := range t.Groups {
+		if g.Habit != nil {
+			commuters += g.Count
+		}
+	}
+	if commuters > mostUnstepped && t.TimeScale <= 1 {
+		return DefaultStep
+	}
+	return 0
 }
 
 // apply changes the scenario, and returns the factor for desktops' sizes.

@@ -86,7 +86,7 @@ func (r *run) playPhase(phase *scenario.Phase) {
 			r.schedule(phase, request)
 		}
 		w.runUntil(began.Add(phase.Length), func() bool { return r.pending == 0 || r.options.Days > 1 && phase.Shaped })
-		entry := report.Phase{Name: phase.Name, Length: report.Millis(w.now.Sub(began)), Links: w.traffic()}
+		entry := report.Phase{Name: phase.Name, Length: report.Millis(w.now.Sub(began)), Links: traffic(w)}
 		if r.lastDay() || !phase.Shaped {
 			r.report.Phases = append(r.report.Phases, entry)
 		}

@@ -19,6 +19,7 @@ type sender struct {
 	prospect *policy.Prospect
 	request  *request
 	look     timer
+	choices  choice // of all tiers, at the last look
 
 	session   session
 	connected clock.Time
@@ -108,7 +109,7 @@ func (s *sender) proceed() {
 // pass spends a time in one stage of opening the session, and goes on to the next.
 func (s *sender) pass(stage session, d time.Duration) {
 	s.session = stage
-	s.step.set(s.world, d, func() {
+	s.step.set(s.world, d-s.flow.spend(d), func() {
 		if s.session++; s.round != nil {
 			s.startRound(s.round)
 		}
@@ -176,28 +177,35 @@ func (s *sender) rest() {
 func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	st := &s.desktop.state
 	faded := policy.Faded(s.world.now.Sub(s.desktop.watched), s.world.scale)
-	all := make(choice, len(choices)*len(st.pools))
+	s.choices = append(s.choices[:0], make(choice, len(choices)*len(st.pools))...)
+	var bytes, pages [policy.Fleeting]float64
 	for tier := range choices {
-		choices[tier] = all[tier*len(st.pools):][:len(st.pools)]
+		choices[tier], bytes[tier], pages[tier] = s.choices[tier*len(st.pools):][:len(st.pools)], s.replica.still, s.replica.still/textBytes
 	}
+	var tiers [histories]policy.Tier
 	for i := range st.pools {
+		p := &st.pools[i]
+		var lacking [policy.Fleeting]float64
 		for k := range histories {
-			for tier := s.tierOf(&st.pools[i], k, faded); tier < policy.Fleeting; tier++ {
-				choices[tier][i] |= 1 << k
+			if i == 0 || k%levels == levels-1 { // the other levels are alike in all pools
+				tiers[k] = s.refresh.Tier(max(p.seen(k%levels)-1, 0)*faded, k >= levels)
 			}
+			missing := positive(p.bytes[k] - s.replica.holds[i][k])
+			for tier := tiers[k]; tier < policy.Fleeting; tier++ {
+				choices[tier][i] |= 1 << k
+				lacking[tier] += missing
+			}
+		}
+		for tier, n := range lacking {
+			bytes[tier], pages[tier] = bytes[tier]+n, pages[tier]+n/p.perPage
 		}
 	}
 	var before policy.Amount
-	for tier, c := range choices {
-		bytes, pages := st.lack(s.replica, c)
-		lack[tier] = policy.Amount{Pages: int(pages) - before.Pages, Bytes: int64(bytes) - before.Bytes}
-		before = policy.Amount{Pages: int(pages), Bytes: int64(bytes)}
+	for tier := range lack {
+		lack[tier] = policy.Amount{Pages: int(pages[tier]) - before.Pages, Bytes: int64(bytes[tier]) - before.Bytes}
+		before = policy.Amount{Pages: int(pages[tier]), Bytes: int64(bytes[tier])}
 	}
 	return choices, lack
-}
-
-func (s *sender) tierOf(p *pool, history int, faded float64) policy.Tier {
-	return s.refresh.Tier(max(p.seen(history%levels)-1, 0)*faded, history >= levels)
 }
 
 // typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.

@@ -2,6 +2,7 @@ package day
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -205,18 +206,31 @@ func (s *state) lack(r *replica, c choice) (bytes, pages float64) {
 	for i := range s.pools {
 		p := &s.pools[i]
 		var lacking float64
-		for k := range histories {
-			if c.has(i, k) {
-				lacking += max(p.bytes[k]-r.holds[i][k], 0)
-			}
+		for chosen := c.of(i); chosen != 0; chosen &= chosen - 1 {
+			k := bits.TrailingZeros16(chosen)
+			lacking += positive(p.bytes[k] - r.holds[i][k])
 		}
 		bytes, pages = bytes+lacking, pages+lacking/p.perPage
 	}
 	return bytes, pages
 }
 
-func (c choice) has(pool, history int) bool {
-	return c == nil || pool < len(c) && c[pool]>>history&1 != 0
+// positive is quicker than max, which minds NaNs and the sign of zero.
+func positive(x float64) float64 {
+	if x > 0 {
+		return x
+	}
+	return 0
+}
+
+func (c choice) of(pool int) uint16 {
+	switch {
+	case c == nil:
+		return everyHistory
+	case pool < len(c):
+		return c[pool]
+	}
+	return 0
 }
 
 // deliver gives a copy so many bytes of a choice, evenly.
@@ -230,19 +244,21 @@ func (s *state) deliver(r *replica, c choice, bytes float64) {
 		*bytes *= 1 - share
 	}
 	for i := range s.pools {
-		s.deliverPool(r, c, i, share)
+		if chosen := c.of(i); chosen != 0 {
+			s.deliverPool(r, chosen, i, share)
+		}
 	}
 }
 
 // deliverPool gives a copy a share of what it lacks of one pool's choice, and notes which pages that sends whole.
-func (s *state) deliverPool(r *replica, c choice, i int, share float64) {
+func (s *state) deliverPool(r *replica, chosen uint16, i int, share float64) {
 	p, held := &s.pools[i], &r.holds[i]
 	unsent, rewritten := p.bytes.unsent(), 0.0
 	for k := histories - 1; k >= 0; k-- {
-		if !c.has(i, k) {
+		if chosen>>k&1 == 0 {
 			continue
 		}
-		sent := share * max(p.bytes[k]-held[k], 0)
+		sent := share * positive(p.bytes[k]-held[k])
 		if held[k] += sent; p.whole && k > 0 && k < levels {
 			p.bytes.shift(k, levels+k, sent)
 			held.shift(k, levels+k, sent)

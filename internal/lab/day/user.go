@@ -11,6 +11,7 @@ import (
 const firstBackoff, longestBackoff = 15 * time.Second, 10 * time.Minute
 
 // A user is one of a calendar's people, with their desktop.
+// Its events may run beside those of other shards, so they change only its own part of the month.
 type user struct {
 	*agingStandIn
 	month  *month
@@ -29,7 +30,7 @@ type user struct {
 func newUser(m *month, p *calendar.Person) *user {
 	planned := *p.Desktop
 	planned.Home = p.Start
-	u := &user{agingStandIn: newAgingStandIn(m, p.Index, &planned), month: m, person: p}
+	u := &user{agingStandIn: newAgingStandIn(m.worldOf(p), p.Index, &planned, m.size, m.options), month: m, person: p}
 	u.at, u.arrived = u.site, u.settle
 	if p.Sheet != nil {
 		u.routine.Commute = commuteOf(p.Sheet)
@@ -42,6 +43,8 @@ func newUser(m *month, p *calendar.Person) *user {
 	return u
 }
 
+func (u *user) elapsed() time.Duration { return u.world.now.Sub(u.month.began) }
+
 // settle finds the desktop a node at the site that it has come to.
 func (u *user) settle() {
 	u.host = u.month.outages.liveNode(u.site, u.number)
@@ -50,7 +53,7 @@ func (u *user) settle() {
 
 // noteRun records that the desktop has stopped, started or moved.
 func (u *user) noteRun() {
-	runs, now := &u.month.runs[u.person.Index], u.month.elapsed()
+	runs, now := &u.month.runs[u.person.Index], u.elapsed()
 	if last := len(*runs) - 1; last >= 0 {
 		(*runs)[last].Until = min((*runs)[last].Until, now)
 	}
@@ -65,9 +68,9 @@ func (u *user) check() {
 	m := u.month
 	if waits := u.site != u.at || u.stopped; waits != u.waits {
 		if u.waits = waits; waits {
-			m.waiting++
+			m.waiting.Add(1)
 		} else {
-			m.waiting--
+			m.waiting.Add(-1)
 		}
 	}
 	if u.leaving && !u.waits {
@@ -107,11 +110,11 @@ func (u *user) pursue() {
 	move := &request{to: u.at}
 	entry := report.Move{
 		Desktop: u.person.Name, Group: u.person.Group.Name, Phase: string(u.trip.Action.Kind()), Day: u.trip.Day, Measured: u.trip.At >= m.timeline.MeasuredAfter,
-		From: string(u.site.name), To: string(u.at.name), Expect: "arrive", At: report.Millis(m.elapsed()), SpeedPercent: 100,
+		From: string(u.site.name), To: string(u.at.name), Expect: "arrive", At: report.Millis(u.elapsed()), SpeedPercent: 100,
 	}
 	move.ended = func(outcome report.Outcome, reason string) {
 		if entry.Measured {
-			m.report.Moves = append(m.report.Moves, move.describe(entry, m.now, outcome, reason))
+			m.moves[u.person.Index] = append(m.moves[u.person.Index], move.describe(entry, u.world.now, outcome, reason))
 		}
 		if outcome == report.Refused {
 			u.retry.set(u.world, u.backoff, u.pursue)

@@ -6,7 +6,6 @@
 package day
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -38,53 +37,15 @@ func newWorld(start time.Time, scale policy.Scale, due time.Duration) *world {
 func (w *world) wall() time.Time { return w.zero.Add(time.Duration(w.now)) }
 
 // after does something later. Events of one instant happen in the order of these calls.
-func (w *world) after(d time.Duration, do func()) {
-	w.seq++
-	heap.Push(&w.events, event{w.now.Add(max(d, 0)), w.seq, do})
-}
+func (w *world) after(d time.Duration, do func()) { new(timer).set(w, d, do) }
 
 // runUntil plays the events up to a time, and then any more that it takes for done to hold.
 func (w *world) runUntil(end clock.Time, done func() bool) {
 	for w.settle(w.now); len(w.events) > 0 && (w.events[0].at <= end || !done()); w.settle(w.now) {
-		e := heap.Pop(&w.events).(event)
+		e := w.events[0]
+		e.timer.stop()
 		w.now = e.at
-		e.do()
+		e.timer.do()
 	}
 	w.now = max(w.now, end)
-}
-
-// A timer has at most one event to come.
-type timer struct{ serial uint64 }
-
-func (t *timer) set(w *world, d time.Duration, do func()) {
-	t.stop()
-	serial := t.serial
-	w.after(d, func() {
-		if t.serial == serial {
-			do()
-		}
-	})
-}
-
-func (t *timer) stop() { t.serial++ }
-
-type event struct {
-	at  clock.Time
-	seq uint64
-	do  func()
-}
-
-type events []event
-
-func (e events) Len() int { return len(e) }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].seq < e[j].seq
-}
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
 }
