@@ -73,7 +73,8 @@ func (s *Schedule) affordable(moves []*entry, uplink Uplink, rate int64) []*entr
 	if len(moves) == 0 {
 		return moves
 	}
-	useful, before, kept := s.ahead.useful(), append(s.scratch.before[:0], 0), s.scratch.kept[:0]
+	useful, before, kept := s.ahead.useful(), s.scratch.before[:0], s.scratch.kept[:0]
+	before = append(before, 0)
 	left := func(bytes int64) int64 { return rate - int64(float64(bytes)/uplink.Scale.Clock(restOfRush).Seconds()) }
 	for _, e := range moves {
 		if e.rank = e.lateRank(uplink, rate); OnLink(e.Bytes, rate) > e.slack(uplink) {
