@@ -66,7 +66,8 @@ func (*Real) Wall() time.Time { return time.Now() }
 // After implements Loop.
 func (r *Real) After(d time.Duration, f func()) { time.AfterFunc(d, func() { r.Do(f) }) }
 
-// Go implements Loop.
+// Go implements Loop. Work that waits here for work of another kind could keep the lease waiting for a disk, so none does.
+// What takes a thread is bounded where it enters the kernel: see vfs.Bounded.
 func (r *Real) Go(work, done func()) {
 	r.workers.Go(func() {
 		work()

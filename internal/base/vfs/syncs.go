@@ -15,7 +15,7 @@ var Unsynced FS = unsyncedFS{AroundSyncs(OS, func(func() error) error { return n
 // While slow reports true, they are left out, and one that has begun is not waited for.
 func ForCache(slow func() bool) FS {
 	const askEvery = 50 * time.Millisecond
-	return unsyncedFS{AroundSyncs(OS, func(sync func() error) error {
+	return unsyncedFS{AroundSyncs(Bounded(OS), func(sync func() error) error {
 		if slow() {
 			return nil
 		}

@@ -64,6 +64,9 @@ type Config struct {
 	HasLayers func([]page.Hash) bool
 }
 
+// maxRemoving keeps the syncs of a crowd of erasures from queueing in front of desktops' writes.
+const maxRemoving = 4
+
 // Folders is all that a node stores of desktops' disks.
 type Folders struct {
 	node *port.Node
@@ -72,6 +75,7 @@ type Folders struct {
 
 	holdings   map[string]*Holding
 	removing   map[string]bool // folders, in which no replica opens meanwhile
+	removers   chan struct{}   // has one for each of those that is at the disk
 	tracing    map[string]bool // names for which a Trace is in flight
 	found      bool            // the daemon found a folder as it started
 	copied     []string        // those of them that the last daemon did not write
@@ -85,7 +89,7 @@ type Folders struct {
 // Open reads the data folder. It blocks.
 func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 	f := &Folders{node: node, port: p, cfg: cfg, holdings: map[string]*Holding{}, removing: map[string]bool{}, tracing: map[string]bool{}, loans: loans{lent: map[string]*loan{}}}
-	f.reaper = newReaper(f)
+	f.reaper, f.removers = newReaper(f), make(chan struct{}, maxRemoving)
 	if err := vfs.EnsureDir(cfg.FS, f.desktopsDir()); err != nil {
 		return nil, err
 	}
@@ -179,6 +183,8 @@ func (f *Folders) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
 	var err error
 	f.removing[dir] = true
 	f.node.Loop.Go(func() {
+		f.removers <- struct{}{}
+		defer func() { <-f.removers }()
 		if doubt == "" && f.holdsLater(rec, dir) {
 			doubt = ledger.Later
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -27,6 +28,7 @@ func OpenHandle(cfg Config) (*Handle, error) {
 	h := &Handle{Real: loop.NewReal(), changes: map[string]chan struct{}{}}
 	changed := cfg.Changed
 	cfg.Loop, cfg.LeaseLoop = h.Real, h.Real.At(loop.High)
+	cfg.FS = vfs.Bounded(cfg.FS) // every replica may be at it at once. LedgerFS is not, and waits behind none of them
 	cfg.Changed = func(d *ledger.Desktop) {
 		if c, ok := h.changes[d.Name]; ok {
 			close(c)

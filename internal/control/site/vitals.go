@@ -89,15 +89,15 @@ func diskWorks(cfg Config) bool {
 	return (err == nil || errors.Is(err, fs.ErrNotExist)) && vfs.WriteFile(cfg.FS, probePath(cfg.Dir), content) == nil
 }
 
-// sync blocks. A disk that fails is reported by those who need it.
+// sync blocks. Like the ledger, it waits behind no replica. A disk that fails is reported by those who need it.
 func (v *vitals) sync() {
 	name := probePath(v.agent.cfg.Dir)
-	f, err := v.agent.cfg.FS.Open(name)
+	f, err := v.agent.cfg.LedgerFS.Open(name)
 	if err != nil {
-		if f, err = v.agent.cfg.FS.Create(name); err != nil {
+		if f, err = v.agent.cfg.LedgerFS.Create(name); err != nil {
 			return
 		}
-		_ = v.agent.cfg.FS.SyncDir(v.agent.cfg.Dir)
+		_ = v.agent.cfg.LedgerFS.SyncDir(v.agent.cfg.Dir)
 	}
 	defer f.Close()
 	content := make([]byte, page.Size)

@@ -23,6 +23,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
@@ -41,6 +42,9 @@ const (
 	// adoptTimeout bounds the wait for a guest that is alive but stopped.
 	adoptTimeout = 5 * time.Second
 )
+
+// folders removes those of guests that have ended, as all of a node's may in one instant.
+var folders = vfs.Bounded(vfs.OS)
 
 // Check is the part of guest.Driver's that holds for every kind.
 func Check(c guest.Config, tracker string) error {
@@ -179,7 +183,7 @@ func Adopt(ctx context.Context, root string, log *slog.Logger, dress func(Guest)
 			case err == nil:
 				guests[i] = dress(g)
 			case Ended(err):
-				return os.RemoveAll(dir)
+				return folders.RemoveAll(dir)
 			case errors.Is(err, errVersion):
 				return fmt.Errorf("guest %s: %w", entry.Name(), err)
 			default:

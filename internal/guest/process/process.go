@@ -317,7 +317,7 @@ func (p *process) Close() error {
 	p.announce()
 	err = errors.Join(err, p.tracker.Close(), p.region.Close(), p.port.Close())
 	if p.Exited() {
-		err = errors.Join(err, os.RemoveAll(p.dir))
+		err = errors.Join(err, folders.RemoveAll(p.dir))
 	}
 	return err
 }

@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
 
@@ -69,8 +71,13 @@ func (f *File) Match(first int, data []byte) error {
 func (e Entry) hasHash(block []byte) bool { return page.Sum(block) == e.Hash }
 func (e Entry) hasCRC(block []byte) bool  { return record.Checksum(block) == e.crc }
 
+// reads are those of all layers, which may be on other disks than the replicas, and than each other.
+var reads = vfs.NewBound(64, 16)
+
 func (f *File) readSlots(first int, dst []byte, good func(Entry, []byte) bool) error {
-	if _, err := f.file.ReadAt(dst, Offset(first)); err != nil {
+	leave := reads.Enter(f.file.Name())
+	_, err := f.file.ReadAt(dst, Offset(first))
+	if leave(); err != nil {
 		return fmt.Errorf("read at offset %d: %w", Offset(first), err)
 	}
 	return f.match(first, dst, good)
@@ -109,6 +116,7 @@ func (f *File) Damaged(ctx context.Context, awaited func() bool) ([]Span, error)
 	for i := 0; i < len(found) && ctx.Err() == nil; i++ {
 		scanners.Go(func() error {
 			if !awaited() {
+				defer pace.Begin().End()
 				defer scanning.Rest(time.Now())
 			}
 			buf := buffers.Get().(*[scanSlots * page.Size]byte)
