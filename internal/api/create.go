@@ -39,10 +39,19 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 	case site != s.self.Site():
 		return atSite(ctx, s, site, noHedge, peer.CreateDesktop, q)
 	default:
-		if err := s.create(ctx, id, q); errors.Is(err, ledger.ErrExists) {
-			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
-		} else if errors.Is(err, guest.ErrNoEmulator) {
+		spec, err := s.specify(ctx, id, q)
+		if errors.Is(err, guest.ErrNoEmulator) {
 			return s.createElsewhere(ctx, q, err)
+		} else if err != nil {
+			return nil, err
+		}
+		end, err := s.crowd.creates.Admit(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+		if err := s.create(ctx, spec, q); errors.Is(err, ledger.ErrExists) {
+			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -81,16 +90,12 @@ func desktopID(name, request string) string {
 	return hex.EncodeToString(sum[:8])
 }
 
-// create returns once the name has been granted to the desktop with this ID.
-func (s *server) create(ctx context.Context, id string, q *apiv1.CreateDesktopRequest) error {
-	spec, err := s.specify(ctx, id, q)
-	if err != nil {
-		return err
-	}
+// create returns once the name has been granted to the desktop with the spec's ID.
+func (s *server) create(ctx context.Context, spec ledger.Spec, q *apiv1.CreateDesktopRequest) error {
 	if err := s.checkNewDesktop(ctx, q); err != nil {
 		return err
 	}
-	name := q.GetName()
+	name, id := q.GetName(), spec.ID
 	if err := s.errIfRecoverable(ctx, name); err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ const (
 // A crowd bounds what a node spends on its clients, however many they are.
 type crowd struct {
 	calls    *pace.Gate
+	creates  *pace.Intake
 	moves    *rate.Limiter
 	refusals *rate.Limiter
 	watches  atomic.Int64
@@ -41,6 +42,7 @@ type crowd struct {
 func newCrowd() *crowd {
 	return &crowd{
 		calls: pace.NewGate(callWork), moves: rate.NewLimiter(movesEachSecond, movesAtOnce), refusals: rate.NewLimiter(promptRefusals, promptRefusals),
+		creates: pace.NewIntake(),
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
@@ -11,12 +12,32 @@ import (
 func (n *node) boot(ctx context.Context, d *ledger.Desktop, done func(guest.Control, error)) {
 	var m *machine.Machine
 	var err error
+	n.site.Go(func() { m, err = n.makeProcess(ctx, d) }, func() { done(m, err) })
+}
+
+// makeProcess takes its turn only once it has the image, whose fetch may be long.
+func (n *node) makeProcess(ctx context.Context, d *ledger.Desktop) (*machine.Machine, error) {
+	if _, err := n.depot.Readable(ctx, d.Spec.Layers); err != nil {
+		return nil, err
+	}
+	admit := n.boots.Admit
+	if d.Outage.Rebooted {
+		admit = n.boots.Readmit
+	}
+	leave, err := admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m, err := n.machines.Create(ctx, d.Name, d.Spec)
+	if err != nil || d.Outage.Rebooted {
+		leave()
+		return m, err
+	}
 	n.site.Go(func() {
-		if !d.Outage.Rebooted { // or its user is waiting already
-			defer n.boots.Admit(ctx)()
-		}
-		if _, err = n.depot.Readable(ctx, d.Spec.Layers); err == nil {
-			m, err = n.machines.Create(ctx, d.Name, d.Spec)
-		}
-	}, func() { done(m, err) })
+		defer leave()
+		ctx, cancel := context.WithTimeout(ctx, pace.StartWithin)
+		defer cancel()
+		_, _ = n.site.Until(ctx, d.Name, func(r *ledger.Desktop) bool { return r.Started || r.Epoch != d.Epoch || r.Presence != ledger.Resident })
+	}, func() {})
+	return m, nil
 }

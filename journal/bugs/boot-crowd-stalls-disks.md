@@ -26,4 +26,7 @@ In the last row, all the waits that the lab printed, 8 and 10, came as it read a
 **The lab** no longer paces boots, or the moves of a set-up. On eight cores of their own, the review's scenario and the set-up of day-crowded.toml (164 boots, then 156 moves at once and back) each had no violation in one run.
 Fewer cores were not tried again. It still paces churn and reading back, which are its own work.
 
-**Test.** `internal/base/pace/burst_test.go`, which models the crowd.
+**It came back** on 32 cores, where one disk serves every node: a window that counts bytes cannot know what the disk takes in a second. Boots now go by how long writes and syncs wait,
+one at a time, and reboots start eight at a time. [crowd-of-creates](../crowd-of-creates.md) has the measurements.
+
+**Test.** `TestACrowdOfBootsMakesNoWriteWaitLong` in `internal/base/pace`, which models the crowd. With two places and 2 s of patience, its case of a shared disk waits 900 ms.

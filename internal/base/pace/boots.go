@@ -2,51 +2,92 @@ package pace
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 const (
 	// bootWork is how much bulk work a boot counts as. Most of a boot is the guest's own doing, which cannot be timed.
 	bootWork = 100 * time.Millisecond
 
-	// A boot has one of a few places from its start until its first writes can have shown in the window.
-	bootPlaces = 2
-	showsIn    = 400 * time.Millisecond
+	// showsIn is how long after a desktop has begun to run its first writes have shown in the window, if they are slow.
+	showsIn = 3 * slowBurst
 
-	// calmWithin bounds each boot's wait for the window, so that desktops which never stop writing cannot keep others from booting.
-	calmWithin = 2 * time.Second
+	// StartWithin is the longest that a desktop which is slow to start holds up the next.
+	StartWithin = 2 * time.Second
+
+	// A boot waits until nothing has been slow for calmFor. So that writes which never stop cannot keep desktops
+	// from booting, it gives up after so many times the longest wait that it has seen, or after calmWithin.
+	calmFor    = 250 * time.Millisecond
+	calmWaits  = 40
+	calmWithin = 10 * time.Second
+
+	rebootsAtOnce = 8
 )
 
-// Boots admits a node's boots only as fast as it takes what those before them write.
+// Boots admits a node's boots one at a time, and only as fast as it takes what those before them write.
+// Once they run, nothing can shorten their waits: each is the bytes that all have in flight, over the rate of the disk.
 type Boots struct {
-	gate   *Gate
-	window *Window
-	turn   *semaphore.Weighted
-	places *semaphore.Weighted
+	gate            *Gate
+	window          *Window
+	syncs           *Signal
+	turn            *semaphore.Weighted
+	young, restarts *Places
 }
 
 // NewBoots returns the boots of desktops that write through the window.
 func NewBoots(w *Window) *Boots {
-	return &Boots{gate: NewGate(bootWork), window: w, turn: semaphore.NewWeighted(1), places: semaphore.NewWeighted(bootPlaces)}
+	return &Boots{
+		gate: NewGate(bootWork), window: w, syncs: Syncs, turn: semaphore.NewWeighted(1),
+		young: NewPlaces(1, StartWithin), restarts: NewPlaces(rebootsAtOnce, StartWithin),
+	}
 }
 
-// Admit returns when a process may be made, or ctx has ended. The caller calls made once it has been, or has failed.
-func (b *Boots) Admit(ctx context.Context) (made func()) {
-	if b.turn.Acquire(ctx, 1) != nil {
-		return func() {}
+// Admit waits until a process may be made. The caller calls started once the desktop runs in it, or will not.
+func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
 	defer b.turn.Release(1)
-	if b.places.Acquire(ctx, 1) != nil {
-		return func() {}
+	shown, err := b.young.Take(ctx, 1) // once the last boot has left it
+	if err != nil {
+		return nil, err
 	}
+	shown()
 	b.gate.Wait(ctx)
-	patience, cancel := context.WithTimeout(ctx, calmWithin)
-	defer cancel()
-	b.window.awaitCalm(patience)
-	release := sync.OnceFunc(func() { b.places.Release(1) })
-	time.AfterFunc(calmWithin, release) // one that is slow to start holds up no other for long
-	return func() { time.AfterFunc(showsIn, release) }
+	b.awaitCalm(ctx)
+	if shown, err = b.young.Take(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { time.AfterFunc(showsIn, shown) }, nil
+}
+
+// Readmit is Admit for a desktop that has lost its process. Its user is waiting already, so it waits only while
+// several others' processes are being made. The caller calls made once its own has been, or has failed.
+func (b *Boots) Readmit(ctx context.Context) (made func(), _ error) { return b.restarts.Take(ctx, 1) }
+
+// A lag is a wait that was too long.
+type lag struct {
+	length time.Duration
+	ended  time.Time
+	lasts  bool // or another like it does
+}
+
+// awaitCalm goes by the node's own desktops' bursts, and by its disk, which other nodes' desktops write to too.
+func (b *Boots) awaitCalm(ctx context.Context) {
+	longest := slowBurst
+	for began := time.Now(); time.Since(began) < min(calmWaits*longest, calmWithin); {
+		calm := true
+		for _, l := range []lag{b.window.lag(), b.syncs.lag()} {
+			if l.lasts || time.Since(l.ended) < calmFor {
+				calm, longest = false, max(longest, l.length)
+			}
+		}
+		if calm || clock.Sleep(ctx, slowBurst) != nil {
+			return
+		}
+	}
 }

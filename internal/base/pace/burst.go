@@ -4,22 +4,17 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 // All of a node's desktops' writes share its cores, and one connection to each peer. So those that come in bursts take turns
 // at a window, and a write that comes alone waits behind no more than that.
 const (
 	burstWindow = 16 << 20
+	burstWithin = 250 * time.Millisecond // or it gives its place up
 
-	// A write that waits for longer gives its place up, since it most likely waits for something of its own.
-	burstWithin = 250 * time.Millisecond
-
-	// The window is calm once it has been no more than a quarter full for this long.
-	calmFor = 100 * time.Millisecond
+	// A write that is under way for longer shows that the node has enough to do. The bytes in the window would not:
+	// they say nothing of what the disk takes in a second, or of who else uses it.
+	slowBurst = 50 * time.Millisecond
 )
 
 // Bursts is the process's window.
@@ -27,46 +22,48 @@ var Bursts = NewWindow()
 
 // A Window bounds the bytes of bursts that are under way.
 type Window struct {
-	room *semaphore.Weighted
+	room *Places
 
-	mu      sync.Mutex
-	wanted  int64     // under way, or waiting
-	crowded time.Time // when that was last over a quarter of the window
+	mu   sync.Mutex
+	slow int // writes that have been under way for slowBurst
+	last lag
 }
 
 // NewWindow returns an empty window.
-func NewWindow() *Window { return &Window{room: semaphore.NewWeighted(burstWindow)} }
+func NewWindow() *Window { return &Window{room: NewPlaces(burstWindow, burstWithin)} }
 
 // Enter waits for the turn of a write of a few megabytes at most. Callers go in the order that they came.
 func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error) {
-	w.want(bytes)
-	if err := w.room.Acquire(ctx, bytes); err != nil {
-		w.want(-bytes)
+	began := time.Now()
+	slow := time.AfterFunc(slowBurst, func() { w.count(1, began) })
+	end := func() {
+		if !slow.Stop() {
+			w.count(-1, began)
+		}
+	}
+	release, err := w.room.Take(ctx, bytes)
+	if err != nil {
+		end()
 		return nil, err
 	}
-	release := sync.OnceFunc(func() { w.room.Release(bytes) })
-	overdue := time.AfterFunc(burstWithin, release)
 	return func() {
-		overdue.Stop()
 		release()
-		w.want(-bytes)
+		end()
 	}, nil
 }
 
-// want changes the bytes that are wanted, and returns how long the window has yet to stay calm.
-func (w *Window) want(bytes int64) time.Duration {
+func (w *Window) count(slow int, began time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if max(w.wanted, w.wanted+bytes) > burstWindow/4 {
-		w.crowded = time.Now()
+	if w.slow += slow; slow < 0 {
+		w.last.length, w.last.ended = time.Since(began), time.Now()
 	}
-	w.wanted += bytes
-	return calmFor - min(time.Since(w.crowded), calmFor)
+	w.last.lasts = w.slow > 0
 }
 
-// awaitCalm returns once the window is calm, or ctx has ended.
-func (w *Window) awaitCalm(ctx context.Context) {
-	for left := w.want(0); left > 0 && clock.Sleep(ctx, left) == nil; {
-		left = w.want(0)
-	}
+// lag returns the last slow write.
+func (w *Window) lag() lag {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.last
 }

@@ -157,6 +157,7 @@ type Signal struct {
 	mu            sync.Mutex
 	period        time.Time     // when the present one began
 	least, before time.Duration // the shortest wait in it, and in the one before
+	tooLong       lag           // the last wait that was
 }
 
 // Waited reports a wait that has just ended.
@@ -167,8 +168,18 @@ func (s *Signal) Waited(wait time.Duration) {
 	}
 	s.least = min(s.least, wait)
 	over := float64(wait-min(s.least, s.before)) / float64(s.tolerance)
+	if s.tooLong.lasts = over > 1; s.tooLong.lasts {
+		s.tooLong.length, s.tooLong.ended = wait, time.Now()
+	}
 	s.mu.Unlock()
 	if over > 1 {
 		s.pacer.slowDown(max(over, 2))
 	}
+}
+
+// lag returns the last wait that was too long. That lasts until a shorter one has been seen, since the next may be under way.
+func (s *Signal) lag() lag {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tooLong
 }

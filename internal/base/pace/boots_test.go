@@ -1,0 +1,100 @@
+package pace
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newBoots() *Boots {
+	b := NewBoots(NewWindow())
+	b.gate.pacer, b.syncs = newPacer(), &Signal{pacer: newPacer(), tolerance: Syncs.tolerance}
+	return b
+}
+
+// A sharedDisk does one thing at a time, for any number of nodes.
+type sharedDisk chan struct{}
+
+func (d sharedDisk) work(takes time.Duration) {
+	d <- struct{}{}
+	time.Sleep(takes)
+	<-d
+}
+
+func TestACrowdOfBootsMakesNoWriteWaitLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, each, parts int
+		takes              time.Duration // for each part of 4 MiB, which a desktop writes one after another
+	}{
+		"on one node":                {1, 40, 12, 40 * time.Millisecond},
+		"on nodes that share a disk": {15, 4, 32, 15 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk, began := make(sharedDisk, 1), time.Now()
+				var crowd sync.WaitGroup
+				longest := make([]time.Duration, c.nodes*c.each)
+				for node := range slices.Chunk(longest, c.each) {
+					boots := newBoots()
+					for i := range node {
+						crowd.Go(func() {
+							started, _ := boots.Admit(t.Context())
+							started()
+							time.Sleep(slowBurst)
+							for range c.parts {
+								began := time.Now()
+								leave, _ := boots.window.Enter(t.Context(), 4<<20)
+								disk.work(c.takes)
+								leave()
+								node[i] = max(node[i], time.Since(began))
+							}
+						})
+					}
+				}
+				crowd.Wait()
+				require.Less(t, slices.Max(longest), 500*time.Millisecond)
+				work := time.Duration(len(longest)*c.parts) * c.takes
+				require.Less(t, time.Since(began), work*3/2, "the disk was left idle")
+			})
+		})
+	}
+}
+
+func TestABootWaitsForASlowDiskButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waited := func(syncs ...time.Duration) time.Duration {
+			b, began := newBoots(), time.Now()
+			for _, took := range syncs {
+				b.syncs.Waited(took)
+			}
+			_, err := b.Admit(t.Context())
+			require.NoError(t, err)
+			return time.Since(began)
+		}
+		require.Zero(t, waited(time.Millisecond))
+		require.Equal(t, calmFor, waited(time.Second, time.Millisecond))
+		require.Equal(t, 4*time.Second, waited(100*time.Millisecond))
+		require.Equal(t, calmWithin, waited(time.Minute))
+	})
+}
+
+func TestRebootsWaitOnlyForEachOthersProcesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := newBoots(), time.Now()
+		b.syncs.Waited(time.Minute)
+		var crowd sync.WaitGroup
+		for range 20 * rebootsAtOnce {
+			crowd.Go(func() {
+				made, _ := b.Readmit(t.Context())
+				time.Sleep(piece)
+				made()
+			})
+		}
+		crowd.Wait()
+		require.Equal(t, 20*piece, time.Since(began))
+	})
+}

@@ -1,0 +1,54 @@
+package pace
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+)
+
+const (
+	intakePlaces = 8
+
+	// Starts are this far apart, so that a signal can show the first few before the rest have begun.
+	intakeEvery = 100 * time.Millisecond
+
+	// A job that takes longer most likely waits for something of its own, such as a silent site. Were this not far longer
+	// than a job takes on a crowded disk, it would let work in faster than the disk ends it.
+	intakeWithin = 5 * time.Second
+)
+
+// An Intake admits jobs that each make many syncs on several nodes, such as creates: a few at a time,
+// and one at a time while the process is strained.
+type Intake struct {
+	pacer  *pacer
+	turn   *semaphore.Weighted
+	starts *rate.Limiter
+	places *Places
+}
+
+// NewIntake returns one with no job under way.
+func NewIntake() *Intake {
+	return &Intake{
+		pacer: &process, turn: semaphore.NewWeighted(1),
+		starts: rate.NewLimiter(rate.Every(intakeEvery), 1), places: NewPlaces(intakePlaces, intakeWithin),
+	}
+}
+
+// Admit waits for a job's turn, which lasts until it calls end. It fails only if ctx ends.
+func (in *Intake) Admit(ctx context.Context) (end func(), _ error) {
+	if err := in.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer in.turn.Release(1)
+	if err := clock.Sleep(ctx, in.starts.Reserve().Delay()); err != nil {
+		return nil, err
+	}
+	if in.pacer.allowed() < calmShare {
+		return in.places.Take(ctx, intakePlaces)
+	}
+	return in.places.Take(ctx, 1)
+}
