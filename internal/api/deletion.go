@@ -158,7 +158,12 @@ func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
 	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
 	defer cancel()
 	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
-	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }
+	look := func() {
+		// A site that was recovered to one node tells no other anything, and deleting is how its operator is rid of stale twins.
+		if unheard = nil; !s.Site.Agent.Directory().ReviewAwaitsNode() {
+			unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID)
+		}
+	}
 	for s.Site.Do(look); len(unheard) > 0 && pause(ctx, lookEvery, nil) == nil; {
 		s.Site.Do(look)
 	}

@@ -6,8 +6,11 @@
 
 **Cause.** Nothing waited for another site to hear. Reading for the fix found a second way: a registrar that had heard, and was silent when the operator decided on the recovery, later granted it without a word of the deletion.
 
-**Fix.** Both commands wait up to 3 s for one of the name's registrars, and otherwise end with code 4 and say what to do. The site has an alarm until one has confirmed. A registrar's grant carries the epoch of the latest deletion, so the desktop comes back deleted.
+**Fix.** Both commands wait up to 3 s for one of the name's registrars or a standby's site, and otherwise end with code 4 and say what to do. The site has an alarm until one has confirmed. A registrar's grant carries the epoch of the latest deletion, so the desktop comes back deleted.
 They do not wait for a desktop that has no standby, since nothing could be recovered.
+
+The first version counted only registrars, and so raised a false alarm when the one other registrar was down and a standby's site had confirmed.
+It also failed the deletion of stale twins at a site that was recovered to one node, which is a documented remedy and is never told to anyone. There the commands still end with code 0, under the alarm.
 
 | Option | Why not |
 |---|---|
@@ -16,4 +19,4 @@ They do not wait for a desktop that has no standby, since nothing could be recov
 
 **Cost.** A `delete` of a desktop that has standbys takes a round trip longer, and at a site that is cut off, 3 s and code 4. An order that never left its site is still lost with it, and only its operator knows.
 
-**Test.** `TestADeletionThatNoOtherSiteHasConfirmedSaysSo` and `TestARegistrarsGrantBringsTheNewsOfADeletion`.
+**Test.** `TestADeletionThatNoOtherSiteHasConfirmedSaysSo`, `TestAnyOtherSitesWordLetsADeletionOutliveItsSite` and `TestARegistrarsGrantBringsTheNewsOfADeletion`.

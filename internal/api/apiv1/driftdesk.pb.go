@@ -8797,7 +8797,7 @@ type EraseDesktopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The copies that were still left after a few seconds, if any. They go as soon as their nodes can be reached.
 	Waiting *Erasure `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// If any, no other site has confirmed the order, so that losing the desktop's site would undo it. One of these must.
+	// If any, no other site has confirmed the order, so that losing the desktop's site would undo it. These have not answered.
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -102,17 +102,21 @@ func (c Trash) apply(t *txn) error {
 
 const reasonDeleted = "the desktop was deleted"
 
-// Unheard returns the sites of which one must confirm a desktop's deletion or erasure before that outlives this site (R7).
-// There are none once one of the name's registrars has, or no other site has a copy to recover.
+// Unheard returns the sites that a desktop's deletion or erasure waits for before it outlives this site (R7).
+// There are none once a registrar of its name or a standby's site has confirmed it, or if no other site has a copy to recover.
 func (s *State) Unheard(name, id string) []cluster.Site {
 	d := s.Desktop(name)
 	e, _ := s.Erasure(name, id)
 	others := slices.DeleteFunc(s.Registrars(name), func(site cluster.Site) bool { return site == s.Site })
-	heard := slices.ContainsFunc(others, func(site cluster.Site) bool { return !slices.Contains(d.Tell, site) })
-	if d.Spec.ID != id || heard || len(e.Sites) == 0 && !d.Held { // a held one may have copies that the ledger has lost track of
+	switch {
+	case d.Spec.ID != id || len(e.Sites) == 0 || e.Heard:
+		return nil
+	case d.Held:
+		return slices.Clone(s.Directory.Awaited)
+	case slices.ContainsFunc(others, func(site cluster.Site) bool { return !slices.Contains(d.Tell, site) }):
 		return nil
 	}
-	return others
+	return slices.Compact(slices.Sorted(slices.Values(append(others, e.Sites...))))
 }
 
 // Undelete restores a deleted desktop, which stays stopped. It does nothing to any other.

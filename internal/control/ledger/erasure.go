@@ -27,6 +27,9 @@ type Erasure struct {
 	Sites []cluster.Site `cbor:",omitempty"` // others, each of which answers for all its nodes; sorted
 	Lost  []string       `cbor:",omitempty"` // nodes and sites that were declared lost before they had answered
 
+	// Heard means that some other site has confirmed this deletion.
+	Heard bool `cbor:",omitempty"`
+
 	// Ended means that the desktop can no longer be restored, so that the copies which have been set aside go as well.
 	Ended bool `cbor:",omitempty"`
 
@@ -168,7 +171,7 @@ func (t *txn) end(old, d *Desktop, held []cluster.Node) {
 // recall has other sites erase what they hold of a desktop that has just been deleted.
 func (t *txn) recall(d *Desktop, sites []cluster.Site) {
 	t.amend(d.Name, d.Spec.ID, func(e *Erasure) {
-		e.Sighting = d.Sighting()
+		e.Sighting, e.Heard = d.Sighting(), false
 		e.Sites = slices.DeleteFunc(slices.Concat(e.Sites, sites), func(s cluster.Site) bool { return s == t.Site })
 	})
 }
@@ -216,6 +219,7 @@ func (c Purged) apply(t *txn) error {
 	t.amend(c.Name, c.ID, func(e *Erasure) {
 		if e.Epoch == c.Epoch {
 			e.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(s cluster.Site) bool { return s == c.By })
+			e.Heard = t.Version >= Version4
 		}
 	})
 	return nil

@@ -118,6 +118,25 @@ func TestARecoveryEndsTheOpenDiskOfADesktopThatHasGoneBackBefore(t *testing.T) {
 	require.True(t, f.grantBob().Discontinued(&Seen{Revision: owner.Desktop("bob").Revision()}))
 }
 
+func TestAnyOtherSitesWordLetsADeletionOutliveItsSite(t *testing.T) {
+	for who, confirm := range map[string]func(seen Sighting) Command{
+		"a registrar": func(seen Sighting) Command { return Told{Name: seen.Name, Site: "b", Epoch: seen.Epoch} },
+		"a standby":   func(seen Sighting) Command { return Purged{Sighting: seen, By: "d"} },
+	} {
+		t.Run(who, func(t *testing.T) {
+			f, name := newReviewFixture(t)
+			d := f.upgraded().Desktop(name)
+			d.Standbys = []cluster.Site{"c", "d"}
+			for _, end := range []Command{Trash{Name: name}, Erase{Name: name}} {
+				f.do(end)
+				require.Equal(t, []cluster.Site{"b", "c", "d"}, f.Unheard(name, d.Spec.ID))
+				f.do(confirm(f.Desktop(name).Sighting()))
+				require.Empty(t, f.Unheard(name, d.Spec.ID))
+			}
+		})
+	}
+}
+
 // The registrar was silent when the operator decided, and is the only site that had heard.
 func TestARegistrarsGrantBringsTheNewsOfADeletion(t *testing.T) {
 	f := withOrphan(t)

@@ -31,9 +31,11 @@ func (s stage) report(found ledger.Mismatch, meanwhile func()) (reboots int) {
 	news.stop()
 	s.run(2 * soon)
 	require.Empty(s, s.node("a/2").daemon.agent.State().OwedMismatches)
+	reboots = s.d.boots - boots
 	s.replay(news)
 	s.run(soon)
-	return s.d.boots - boots
+	require.Equal(s, boots+reboots, s.d.boots, "a repeat has rebooted it")
+	return reboots
 }
 
 func TestAMismatchOutlivesItsSourcesDaemons(t *testing.T) {

@@ -51,7 +51,7 @@ func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playOn(t, withStandbys, *plays, func(s stage) {
+			playOn(t, withStandbys, 2**plays, func(s stage) {
 				token := s.issueAtA()
 				s.run(time.Second)
 				require.True(s, s.opens(token))
@@ -59,6 +59,9 @@ func TestARestoredSiteNeverLetsAnEndedTokenIn(t *testing.T) {
 				end(s, token)
 				s.run(2 * soon)
 				others := s.registrarsLast()
+				if s.chance(0.5) {
+					slices.Reverse(others)
+				}
 				first, rest := s.silence(others[0]), s.silence(others[1:]...)
 				restore()
 				for _, heal := range []func(){func() {}, first, rest} {
