@@ -97,7 +97,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceRecoverSiteProcedure:       {anytime: true},
 	apiv1.DriftdeskServiceListMembersProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceInviteNodeProcedure:        {anytime: true, opens: true},
-	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true},
+	apiv1.DriftdeskServiceJoinClusterProcedure:       {invited: true, anytime: true, opens: true},
 	apiv1.DriftdeskServiceReaddressNodeProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceExpelNodeProcedure:         {anytime: true},
 	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true, opens: true},
@@ -139,7 +139,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 				}
 			}
 		}
-		if err == nil && c.Role != "" && rights[r.URL.Path].opens {
+		if err == nil && !c.isUser() && rights[r.URL.Path].opens {
 			if err = ConfirmRoster(r.Context(), s.Site, s.Members); err != nil {
 				w.Header().Set(client.TryAnotherHeader, "1")
 			}

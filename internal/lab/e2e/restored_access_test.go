@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,6 +28,7 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	ana, alice, out := filepath.Join(f.dir, "ana.toml"), filepath.Join(f.dir, "alice.toml"), filepath.Join(f.dir, "out.toml")
 	f.expect(0, "operator", "issue", "ana", "--role", "admin", "--out", ana)
 	f.expect(0, "token", "issue", "alice", "--out", alice)
+	invitation := strings.TrimSpace(f.as(ana, "invite", "north/4").stdout)
 	ana, alice = f.through("north/1", ana), f.through("north/1", alice)
 	whileStopped := func(change func(home string)) {
 		f.stop(restored...)
@@ -55,6 +57,7 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
 	}
+	require.Contains(t, f.as(f.admin, f.joining("north/4", invitation)...).stderr, "cannot rule out that a restore")
 
 	for _, node := range others {
 		f.start(node)
