@@ -16,7 +16,7 @@ func failsOver(state *ledger.State, d *ledger.Desktop, after time.Duration) time
 	return time.Time{}
 }
 
-// trouble says why a desktop is held or recovering. Its host's fault comes first, since that makes the host's last word old.
+// trouble says why a desktop is held or recovering, unless that is for the moment of a cutover. Its host's fault comes first, since that makes the host's last word old.
 func (v view) trouble() string {
 	switch state := v.state(); {
 	case state == apiv1.DesktopState_DESKTOP_STATE_RECOVERING:
@@ -29,10 +29,12 @@ func (v view) trouble() string {
 		return "its disk requests wait for " + v.HeldUp()
 	case v.GuestTrouble() != "":
 		return v.GuestTrouble()
-	case v.Attempt != nil:
-		return "it is in a cutover to " + string(v.Attempt.To)
+	case v.Attempt != nil: // every move holds its desktop for a moment
+		return either(v.inDoubt, "its site has not heard how its cutover to "+string(v.Attempt.To)+" has ended", "")
 	case v.hosting.Machine == nil:
 		return "it has no process just now"
+	case v.hosting.Machine.Paused():
+		return "its host has paused it"
 	}
 	return fmt.Sprintf("its host %s is not in touch with a majority of its site", v.Host.Node)
 }

@@ -1904,7 +1904,7 @@ type Desktop struct {
 	PoweredOff bool `protobuf:"varint,40,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
 	// What its disk requests have waited for, if they have for seconds. It is then held.
 	DiskWaitsFor string `protobuf:"bytes,83,opt,name=disk_waits_for,json=diskWaitsFor,proto3" json:"disk_waits_for,omitempty"`
-	// Why it is held or recovering, as a clause such as "its process does not answer".
+	// Why it is held or recovering, as a clause such as "its process does not answer". Empty for the moment of a cutover.
 	Trouble string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// While its host is down, about when it will boot on another node unless that returns.
 	FailsOver     *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`

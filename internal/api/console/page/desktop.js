@@ -5,7 +5,7 @@ import { moveDesktop } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, date, seconds, span } from './format.js'
 import { moveCard, moveTable } from './move.js'
-import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table, troubled } from './parts.js'
+import { badge, button, card, empty, figures, muted, notice, row, staleness, stateBadge, table } from './parts.js'
 import { href, may, poll } from './state.js'
 
 const recalledMoves = 1000
@@ -56,7 +56,7 @@ export function desktop({ name = '', move: id }) {
   return [
     title,
     staleness(answer),
-    !answer.error && troubled(d) && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver))),
+    !answer.error && d.trouble && notice('bad', h('span', { id: 'trouble' }, `It is not running: ${d.trouble}.`, d.failsOver && failover(d.failsOver))),
     d.deletion && notice('warn', h('span', { id: 'deletion' },
       `Deleted by ${d.deletion.operator}, ${ago(d.deletion.deleted)}. It can be restored until ${date(d.deletion.until)}, with `, h('code', {}, `driftdesk desktop restore ${name}`), '.')),
     d.pin && notice('', h('span', { id: 'pin' }, `Pinned by ${d.pin.operator}`, d.pin.reason && [': ', h('bdi', {}, d.pin.reason)])),

@@ -5,7 +5,7 @@ import { cancelMove, moveDesktop } from './actions.js'
 import { h } from './dom.js'
 import { ago, bytes, date, plural, word } from './format.js'
 import { inFlight } from './move.js'
-import { badge, button, desktopLink, empty, muted, notice, row, searchBox, segments, siteChoice, staleness, stateBadge, table, troubled } from './parts.js'
+import { badge, button, desktopLink, empty, muted, notice, row, searchBox, segments, siteChoice, staleness, stateBadge, table } from './parts.js'
 import { href, may, narrow, poll, silentSites } from './state.js'
 
 const refreshEvery = 3000
@@ -24,7 +24,7 @@ function desktopRow(d) {
   if (d.hearsay) return row({ 'data-key': d.name, class: 'old' }, desktopLink(d.name), '', badge('old'), muted(`last heard of at ${d.site}`), '', '', '', '', '')
   const m = d.move, standbys = d.deletion ? [] : d.standbySites ?? []
   return row({ 'data-key': d.name },
-    desktopLink(d.name), d.user ?? muted('–'), [stateBadge(d), d.degraded && badge('degraded'), d.pinned && badge('pinned'), troubled(d) && h('span.prose', {}, d.trouble), d.deletion && muted(`until ${date(d.deletion.until)}`)],
+    desktopLink(d.name), d.user ?? muted('–'), [stateBadge(d), d.degraded && badge('degraded'), d.pinned && badge('pinned'), d.trouble && h('span.prose', {}, d.trouble), d.deletion && muted(`until ${date(d.deletion.until)}`)],
     d.host ?? d.site, d.image, bytes(d.memoryBytes),
     standbys.length ? [...standbys.slice(0, shownStandbys).map(site => h('span.chip', {}, site)), standbys.length > shownStandbys && muted(`+${standbys.length - shownStandbys}`)] : muted('–'),
     m ? [badge(word(m.state)), muted(`to ${m.toNode ?? m.to}${m.ended ? `, ${ago(m.ended)}` : ''}`)] : muted('–'),

@@ -22,14 +22,8 @@ export const toneOf = word => tones[word] ?? 'idle'
 /** @param {string} text @param {string} [tone] */
 export const badge = (text, tone = tones[text]) => h('span.badge', { class: tone }, text)
 
-/**
- * Every move holds its desktop for a moment, which is no fault.
- * @param {{trouble?: string}} d
- */
-export const troubled = d => Boolean(d.trouble && !d.trouble.startsWith('it is in a cutover'))
-
 /** @param {{state?: string, trouble?: string}} d */
-export const stateBadge = d => badge(word(d.state), troubled(d) ? 'bad' : undefined)
+export const stateBadge = d => badge(word(d.state), d.trouble ? 'bad' : undefined)
 
 /** @param {Child} title @param {Child} aside @param {Child[]} body */
 export const card = (title, aside, ...body) => h('section.card', {}, h('header', {}, h('h2', {}, title), h('div.aside', {}, aside)), ...body)

@@ -23,11 +23,20 @@ const pen = id => /** @type {CanvasRenderingContext2D} */ (/** @type {HTMLCanvas
 /** @param {number} ms */
 const duration = ms => ms < 1 ? '< 1 ms' : ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(1)} s`
 
+/** A browser that blocks all cookies has none. */
+function storage() {
+  try {
+    return sessionStorage
+  } catch {
+    return undefined
+  }
+}
+
 const area = /** @type {HTMLTextAreaElement} */ (element('notes'))
 const socket = new Worker('socket.js', { type: 'module' })
 /** @param {import('./protocol').Order} what */
 const order = what => socket.postMessage(what)
-const notes = new Notes(area, order, JSON.parse(sessionStorage.getItem('notes') ?? 'null') ?? undefined)
+const notes = new Notes(area, order, JSON.parse(storage()?.getItem('notes') ?? 'null') ?? undefined)
 const undo = new Undo(area)
 notes.onreplace = () => undo.forget()
 /** @type {{frame: import('./protocol').Frame, at: number} | undefined} */
@@ -138,4 +147,4 @@ element('take-theirs').onclick = edit(() => notes.takeTheirs())
 element('dismiss').onclick = () => { element('notice').hidden = true }
 // A desktop that is silent may have been lost, and then the tab has the last copy. A reload keeps that, but closing the tab does not.
 window.onbeforeunload = event => { if (notes.unsent || outage === troubles.silent && area.value) event.preventDefault() }
-window.onpagehide = () => sessionStorage.setItem('notes', JSON.stringify(notes.keepsake ?? null))
+window.onpagehide = () => storage()?.setItem('notes', JSON.stringify(notes.keepsake ?? null))
