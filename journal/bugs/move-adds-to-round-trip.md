@@ -1,6 +1,6 @@
 # A move can add over 500 ms to a user's round trip
 
-**Status** open. Busy cores only made the freeze long: any long freeze will do, even one that keeps its own promise.
+Busy cores only made the freeze long: any long freeze will do, even one that keeps its own promise.
 
 **Found by** the review of cf2d4c0, in the journal: 4 of 19 runs of `TestRedisClientsRunThroughTwentyMoves` on two shared cores had one such move, with some 300 ms that the freeze did not account for.
 
@@ -30,6 +30,12 @@ A simulation of the stream's two ends, with 2% loss and 2,000 moves in each cell
 | 400 ms | 376 ms | 516 ms, over in 1 move |
 | 490 ms | 466 ms | 606 ms, over in 66 |
 
-**Fix.** None. No timer or lock of a node was found to hold a packet. A client could open a channel to the new host during the pause, which would save up to 160 ms. By the table that would do. It needs the paused host to name the next one, and the client to keep two channels, and was not built.
+**Fix.** No timer or lock of a node was found to hold a packet, so the detour had to go. Once an attempt is open, the old host names its heir to the clients whose gateway it is. Each opens a spare channel there and names its session. The heir sends that session's packets by the spare as well, and the client takes the spare into use with no handshake when it turns to the new site. That is the table's first column.
 
-**Test.** `TestRedisClientsRunThroughTwentyMoves` holds each move to 500 ms. `TestALongPauseAndADetourTogetherAddUnderHalfASecond` is the last cell of the table, and is expected to fail.
+Two simpler designs were rejected. Only opening the channel early leaves the first answer on the detour, which by the table is 40 ms over 466. Sending input by both channels would make the desktop's route flap, since the heir's gateway passes it on to the old host while that still runs.
+
+**What is left.** It needs the new release at the client and at both hosts. A client whose gateway is under 10 ms away opens no spare, since it has little to gain and the copies would load the uplinks. One whose gateway is another node of the old site, as for a few seconds after a fault, is told nothing.
+
+**Cost.** A handshake for each move, and the desktop's output twice until the client has turned.
+
+**Test.** `TestAClientHearsTheNewHostDirectlyAndTurnsToItWithNoHandshake`, `TestTheLongestPauseAndLostPacketsTogetherAddUnderHalfASecond` for the table's first column, and `TestRedisClientsRunThroughTwentyMoves`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -51,12 +52,14 @@ type clientChannel struct {
 	token   pki.TokenID
 	refusal access.Message // once it is over
 	session uint64         // that the desktop last spoke of
+	awaits  uint64         // a session, in Gateway.awaiters
 
 	host       cluster.Node  // where packets go; empty if unknown
 	epoch      cluster.Epoch // the highest that the desktop has been heard in
 	unanswered int           // packets with data since then
 	asking     time.Time     // when the first of those came
 	told       time.Time     // when the client last heard from the desktop, or was reassured
+	announced  time.Time     // when it last heard of an heir
 	looking    bool
 	looked     time.Time     // when the last search began
 	lookWait   time.Duration // from then until the next may begin
@@ -100,6 +103,7 @@ func (g *Gateway) passIn(ctx context.Context, l *clientChannel, packet []byte) {
 	if host != "" {
 		g.forward(l, host, packet)
 	}
+	g.announceHeir(l)
 }
 
 // countUnanswered counts a packet that has just come, and reports whether it is time to look for the desktop.
@@ -145,6 +149,7 @@ func (g *Gateway) passOut(from cluster.Node, m relay) {
 	g.mu.Unlock()
 	if current {
 		g.tell(l, access.Message{Verb: access.Carry, Name: string(from), Body: m.body})
+		g.announceHeir(l)
 	}
 }
 
@@ -173,6 +178,7 @@ func (g *Gateway) sweep() {
 	var live []*clientChannel
 	g.mu.Lock()
 	clear(g.opened)
+	maps.DeleteFunc(g.awaiters, func(_ uint64, a awaiter) bool { return time.Now().After(a.until) })
 	for id, l := range g.channels {
 		if time.Since(l.heard) > channelTimeout {
 			delete(g.channels, id)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,19 +67,36 @@ func (s *sink) Serve(c *session.Conn) {
 }
 
 func (r *rig) sink() *sink {
-	s, p, plan := new(sink), r.guest(source, 4), session.NewPlan(4<<20)
-	server := session.NewServer(clock.Now(), session.ServerConfig{Plan: plan, Memory: make([]byte, plan.Size()), Boot: 4, Epoch: 4, Handler: s, Send: p.inside.Send})
-	r.workers.Go(func() {
+	s := new(sink)
+	s.run(r.guest(source, 4), make([]byte, sinkPlan.Size()))
+	return s
+}
+
+var sinkPlan = session.NewPlan(4 << 20)
+
+// run returns a function that pauses the desktop for good, after which its memory stands still.
+func (s *sink) run(p *puppet, memory []byte) (pause func()) {
+	var turn sync.Mutex
+	server := session.NewServer(clock.Now(), session.ServerConfig{Plan: sinkPlan, Memory: memory, Boot: 4, Epoch: p.epoch, Handler: s, Send: p.inside.Send})
+	server.Step(clock.Now(), 0)
+	p.workers.Go(func() {
 		for buffer := new([port.BufferSize]byte); ; {
 			route, packet, err := p.inside.Receive(buffer)
 			if err != nil {
 				return
 			}
-			server.Receive(clock.Now(), route, packet)
-			server.Step(clock.Now(), 0)
+			if turn.Lock(); !p.Paused() {
+				server.Receive(clock.Now(), route, packet)
+				server.Step(clock.Now(), 0)
+			}
+			turn.Unlock()
 		}
 	})
-	return s
+	return func() {
+		turn.Lock()
+		defer turn.Unlock()
+		p.paused.Store(true)
+	}
 }
 
 func TestAClientPassesMuteGatewaysOverAndFlushesAsItCloses(t *testing.T) {

@@ -120,6 +120,8 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 		g.tell(l, access.Message{Verb: access.Granted})
 	case stage == open && m.Verb == access.Carry:
 		g.passIn(ctx, l, m.Body)
+	case stage == open && m.Verb == access.Await:
+		g.await(l, m.Awaited())
 	}
 }
 

@@ -73,6 +73,7 @@ type Gateway struct {
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
 	opened    map[pass][]*clientChannel // those that are open, and any that have ended since the last sweep
+	awaiters  map[uint64]awaiter        // by session
 	newest    [maxUnproven]access.ID    // the latest channels to be made, in a ring
 	made      int
 	entered   int // channels whose token is being checked
@@ -96,7 +97,7 @@ func Listen(address string) (*net.UDPConn, error) {
 func New(cfg Config) *Gateway {
 	return &Gateway{
 		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, opened: map[pass][]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
-		budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
+		awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
 	}
 }
 
@@ -157,6 +158,9 @@ func (g *Gateway) pass(to cluster.Node, m relay) (advice int64) {
 	if to == g.self {
 		g.dispatch(to, m)
 		return 0
+	}
+	if m.kind == output {
+		g.shortcut(m)
 	}
 	payload, admitted := m.encode(), true
 	if to.Site() != g.self.Site() {

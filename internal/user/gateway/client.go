@@ -92,6 +92,7 @@ type Client struct {
 	channel  *gatewayChannel
 	wakeAt   clock.Time // of the timer
 	deferred int        // calls of do since the last that sent
+	spare    *spare     // or nil
 	mending  *attempt   // to replace the channel, or nil
 	host     cluster.Node
 	tryHost  clock.Time // when the host's own gateway may next be tried
@@ -199,6 +200,8 @@ func (c *Client) hear(l *gatewayChannel, m access.Message) {
 	l.heardGateway()
 	if err := m.Err(); err != nil {
 		c.stop(fmt.Errorf("%w: %w", ErrRevoked, err))
+	} else if m.Verb == access.Leaving {
+		c.expect(cluster.Node(m.Name))
 	} else if m.Verb == access.Carry {
 		if m.Name != "" { // the host's; the gateway's own advice has none
 			l.heardDesktop()

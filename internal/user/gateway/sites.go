@@ -68,8 +68,12 @@ func (c *Client) Use(ctx context.Context, site cluster.Site) error {
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(c.Err()) })()
 	c.mu.Lock()
-	host := c.host
+	host, done := c.host, c.useSpare(site)
 	c.mu.Unlock()
+	if done {
+		c.do(func() {}) // which sends by the new channel
+		return nil
+	}
 	gateways, err := c.lineUp(site, host, "")
 	if err != nil {
 		return err
@@ -158,13 +162,18 @@ func (c *Client) reconnect(ctx context.Context, gateways []*apiv1.Gateway, repla
 		if replaces == nil {
 			c.tryHost = 0
 		}
-		if c.channel != nil {
-			c.channel.socket.Close()
-		}
-		close(c.rerouted)
-		c.channel, c.route, c.rerouted = l, Route{l.node, failure}, make(chan struct{})
-		c.session.Reroute(clock.Now())
+		c.change(l, failure)
 		c.workers.Go(func() { c.listen(l) })
 	})
 	return err
+}
+
+// change puts a channel in use, with the lock held.
+func (c *Client) change(l *gatewayChannel, failure error) {
+	if c.channel != nil {
+		c.channel.socket.Close()
+	}
+	close(c.rerouted)
+	c.channel, c.route, c.rerouted = l, Route{l.node, failure}, make(chan struct{})
+	c.session.Reroute(clock.Now())
 }

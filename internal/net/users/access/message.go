@@ -2,6 +2,8 @@ package access
 
 import (
 	"errors"
+	"math"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/field"
@@ -29,7 +31,14 @@ const (
 	Denied // why, in words; the channel is over
 	Expired
 	Revoked
+
+	// The release before drops these two.
+	Leaving // from the gateway, the node that its desktop is about to move to
+	Await   // to that node, and a session: see Awaiting
 )
+
+// AwaitedFor is how long a Leaving or an Await holds.
+const AwaitedFor = 5 * time.Second
 
 // A Message is what a channel carries.
 //
@@ -48,10 +57,18 @@ func (m Message) append(p []byte) []byte {
 
 func decodeMessage(p []byte) (Message, error) {
 	r := field.Reader{Rest: p}
-	m := Message{Verb: Verb(r.Number(uint64(Revoked))), Name: string(r.Text(MaxName))}
+	m := Message{Verb: Verb(r.Number(uint64(Await))), Name: string(r.Text(MaxName))}
 	m.Body = r.Rest
 	return m, r.Err
 }
+
+// Awaiting returns the message that asks a node for a session's packets, should the desktop come to run there.
+func Awaiting(session uint64) Message {
+	return Message{Verb: Await, Body: field.AppendNumbers(nil, session)}
+}
+
+// Awaited returns the session of such a message.
+func (m Message) Awaited() uint64 { return (&field.Reader{Rest: m.Body}).Number(math.MaxUint64) }
 
 // Refusal returns the message that ends a channel because of err.
 func Refusal(err error) Message {
@@ -68,7 +85,7 @@ func Refusal(err error) Message {
 // Err returns the error of a refusal, which wraps what Refusal's did of pki.ErrExpired and pki.ErrRevoked.
 // For any other message it is nil.
 func (m Message) Err() error {
-	if m.Verb < Denied {
+	if m.Verb < Denied || m.Verb > Revoked {
 		return nil
 	}
 	return &refusalError{string(m.Body), map[Verb]error{Expired: pki.ErrExpired, Revoked: pki.ErrRevoked}[m.Verb]}

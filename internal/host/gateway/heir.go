@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/net/users/access"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
+)
+
+// After a move, a client whose gateway is the old host would exchange its packets by way of that, and cross the WAN twice.
+// So the old host names its heir beforehand, the client opens a channel there, and the heir sends the desktop's packets by both.
+
+const announceEvery = 50 * time.Millisecond
+
+// An awaiter is a channel here whose client still has its gateway elsewhere.
+type awaiter struct {
+	*clientChannel
+	until time.Time
+}
+
+// announceHeir tells a client where its desktop is going, if that is from here to another site.
+func (g *Gateway) announceHeir(l *clientChannel) {
+	g.host.mu.Lock()
+	heir := g.host.heirs[l.desktop]
+	g.host.mu.Unlock()
+	if heir == "" || heir.Site() == g.self.Site() {
+		return
+	}
+	g.mu.Lock()
+	due := time.Since(l.announced) >= announceEvery
+	if due {
+		l.announced = time.Now()
+	}
+	g.mu.Unlock()
+	if due {
+		g.tell(l, access.Message{Verb: access.Leaving, Name: string(heir)})
+	}
+}
+
+// await notes the one session that an open channel waits for.
+func (g *Gateway) await(l *clientChannel, id uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.awaiters[l.awaits].clientChannel == l {
+		delete(g.awaiters, l.awaits)
+	}
+	l.awaits, g.awaiters[id] = id, awaiter{l, time.Now().Add(access.AwaitedFor)}
+}
+
+// shortcut gives the channel that awaits it a copy of a desktop's packet for another gateway.
+func (g *Gateway) shortcut(m relay) {
+	g.mu.Lock()
+	a, awaited := g.awaiters[session.IDOf(m.body)]
+	g.mu.Unlock()
+	if awaited {
+		m.channel = a.ID
+		g.passOut(g.self, m)
+	}
+}
