@@ -37,4 +37,6 @@ A virtio tablet was chosen over a USB one. Debian's cloud kernel has its driver 
 
 ## What an upgrade costs
 
-The release before refuses a guest that has a tablet, and hangs up on a viewer that sends positions. A guard that waited for every node was tried for the network card, and removed because it missed silent sites. So both are in the upgrade's notes.
+The release before refuses a guest that has a tablet, and hangs up on a viewer that sends positions. The first version left that to the upgrade's notes, but a guest that failed over in an upgrade could then not commute until it ended.
+So each new supervisor is told whether an older node still answers, and then withholds both. An earlier guard of this kind went by the version last heard, and so counted lost nodes for ever. This one asks, and counts only answers. It misses an older site that is silent, to which a move is then refused with the reason.
+`TestAVirtualMachineGainsNewDevicesOnlyByBootingAfterAnUpgrade` moves one guest and its viewer both ways between the releases.

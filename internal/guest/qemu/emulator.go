@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,7 +51,8 @@ type emulator struct {
 	monitor   *qmp.Client
 	asking    sync.Mutex // held while monitor is in use by aside
 	cpus      int
-	complaint lastBytes // its standard error
+	complaint lastBytes              // its standard error
+	haltedIn  atomic.Pointer[string] // the state for which it was killed
 
 	ended chan struct{}
 	exit  error // once ended
@@ -146,6 +148,8 @@ func (e *emulator) explain(err error) error {
 func (e *emulator) outcome() error {
 	said := bytes.TrimSpace(noPeer.ReplaceAll(e.complaint, nil))
 	switch {
+	case e.exit != nil && e.haltedIn.Load() != nil:
+		return fmt.Errorf("QEMU halted the machine for good, in the state %s: %s", *e.haltedIn.Load(), said)
 	case e.exit != nil:
 		return fmt.Errorf("QEMU ended with %w: %s", e.exit, said)
 	case bytes.Contains(said, []byte("terminating on signal")): // as when its node is shut down, which is no choice of the guest's

@@ -22,6 +22,9 @@ import (
 type spec struct {
 	Options
 	Config guest.Config
+
+	// Compatible withholds what a supervisor of the release before could not take over: the latest devices, and viewers that send keys' positions.
+	Compatible bool
 }
 
 // A supervisor's loop owns its state and the reserve. Its other goroutines only tell the loop, and end with the process.
@@ -36,6 +39,7 @@ type supervisor struct {
 	wake    nudger
 	time    timekeeper
 	warmUp  warmUp
+	vitals  vitals
 	pollAt  clock.Time // of warmUp
 	said    uint64     // by the console, when the guest arrived
 	warmed  func()     // ends the favour that it has had since
@@ -125,6 +129,7 @@ func (v *supervisor) loop(ctx context.Context) error {
 		if p.Retired {
 			return nil
 		}
+		v.control.Beat(p)
 		wait, err := v.turn(p)
 		if err != nil {
 			return v.qemu.explain(err)
@@ -151,7 +156,9 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 		return 0, v.run(p)
 	case p.MayRun():
 		err := v.attendPowerButton()
-		return min(v.users.serve(p.Now), v.followWarmUp(p.Now)), err
+		wait := min(v.users.serve(p.Now), v.followWarmUp(p.Now))
+		v.control.SetTrouble(v.checkVitals(p.Now))
+		return wait, err
 	}
 	return time.Hour, nil
 }
@@ -187,12 +194,13 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
+		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
 	}
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
 	}
 	v.time.start(clock.Now())
+	v.vitals.checkAt = p.Now.Add(checkEvery) // it has just answered, and a move's next stop should not wait for a check
 	v.users.resume(p)
 	v.fence.armed.Store(true)
 	v.fence.changed.nudge()

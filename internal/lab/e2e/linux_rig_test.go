@@ -28,9 +28,13 @@ type linux struct {
 
 // bootLinux gives an empty world a cluster, and the small guest at north.
 func (w *world) bootLinux(options testbed.Options) *linux {
+	w.raise(options)
+	return w.createLinux()
+}
+
+func (w *world) createLinux() *linux {
 	image := filepath.Join(w.t.TempDir(), "small.raw")
 	require.NoError(w.t, smallguest.Build(w.t.Context(), image))
-	w.raise(options)
 	w.on("north/1").must("image", "import", image, "--name", "small", "--site", string(north))
 	w.must("desktop", "create", "anns", "--user", "ann", "--guest", "qemu", "--image", "small", "--memory", "192MiB", "--site", string(north))
 	g := &linux{desktop: w.desktop("anns")}

@@ -80,6 +80,7 @@ type Transport struct {
 	stall     time.Duration        // see stallAfter
 	began     time.Time
 	warnings  rate.Sometimes
+	silent    silentNodes
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc

@@ -14,20 +14,21 @@ type Kind uint8
 
 // The kinds of event.
 const (
-	Located   Kind = iota + 1 // the desktop is at Site: first of all, and whenever that changes
-	Entered                   // connections now go through Site's gateways
-	Measured                  // once an Interval: the desktop, at Site, is RoundTrip away through the gateway
-	Hinted                    // the desktop is being copied ahead to Site, which is RoundTrip away
-	Requested                 // the cluster has taken on a move to Site, which is RoundTrip away
-	Arrived                   // that Move has ended at Site
-	Refused                   // a move to Site came to nothing because of Err, and is not asked for again before Retry
-	Silent                    // the desktop has stopped answering, because of Err; connections wait
-	Answering                 // it answers again
-	Rebooted                  // the desktop has lost its memory, and with it every connection
-	Dropped                   // a connection that Serve took has failed with Err
-	Started                   // the desktop had powered off, and has been started unless Err is set
-	Routed                    // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
-	Crowded                   // Serve cannot take connections because of Err, and goes on trying
+	Located    Kind = iota + 1 // the desktop is at Site: first of all, and whenever that changes
+	Entered                    // connections now go through Site's gateways
+	Measured                   // once an Interval: the desktop, at Site, is RoundTrip away through the gateway
+	Hinted                     // the desktop is being copied ahead to Site, which is RoundTrip away
+	Requested                  // the cluster has taken on a move to Site, which is RoundTrip away
+	Arrived                    // that Move has ended at Site
+	Refused                    // a move to Site came to nothing because of Err, and is not asked for again before Retry
+	Silent                     // the desktop has stopped answering, because of Err; connections wait
+	Answering                  // it answers again
+	Rebooted                   // the desktop has lost its memory, and with it every connection
+	Dropped                    // a connection that Serve took has failed with Err
+	Started                    // the desktop had powered off, and has been started unless Err is set
+	Routed                     // connections go through Gateway: at the start, and whenever that changes. Err is set if the one before failed
+	Crowded                    // Serve cannot take connections because of Err, and goes on trying
+	Unanswered                 // the desktop answers, but its guest leaves a connection to a port waiting
 )
 
 // An Event is something that a user might be shown.
@@ -69,6 +70,8 @@ func (e Event) String() string {
 		return fmt.Sprintf("the desktop does not answer, and connections are waiting: %s", client.Message(e.Err))
 	case Crowded:
 		return fmt.Sprintf("new connections are waiting, since they cannot be taken: %s", e.Err)
+	case Unanswered:
+		return "the guest's network does not answer, and connections are waiting: it may be starting, hung, or behind a firewall of its own"
 	case Answering:
 		return "the desktop answers again"
 	case Rebooted:

@@ -55,13 +55,14 @@ type Session struct {
 	gateway *gateway.Client
 	ports   *ports.Dialer
 
-	stop      context.CancelFunc
-	steering  sync.WaitGroup
-	notifying sync.Mutex
-	waking    sync.Mutex
-	woke      atomic.Int64          // the clock.Time of the latest start
-	silent    atomic.Pointer[error] // why the desktop does not answer, once that has been told
-	refusal   atomic.Pointer[error] // the API's, if that ended the Session
+	stop       context.CancelFunc
+	steering   sync.WaitGroup
+	notifying  sync.Mutex
+	waking     sync.Mutex
+	unanswered atomic.Int64          // when the user was last told so, as a clock.Time
+	woke       atomic.Int64          // the clock.Time of the latest start
+	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
+	refusal    atomic.Pointer[error] // the API's, if that ended the Session
 }
 
 // Open returns once a gateway has accepted the token. The desktop need not be running, and is started if its guest has powered off. ctx bounds only the call.
@@ -114,6 +115,7 @@ func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
 	defer s.wakeIfSlow(ctx, s.gateway.Silence)()
 	if number, ok := strings.CutPrefix(service, portPrefix); ok {
 		if port, err := strconv.ParseUint(number, 10, 16); err == nil {
+			defer s.tellIfUnanswered(s.gateway.Silence)()
 			return s.ports.Dial(ctx, uint16(port))
 		}
 	}

@@ -3,6 +3,7 @@ package lan
 import (
 	"net/netip"
 	"slices"
+	"time"
 	"unsafe"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -89,7 +90,8 @@ func (l *LAN) takeInput(conn Conn, from netip.Addr) (ok bool) {
 		if !ip.IsValid(len(ip)) || guestnet.Addr(ip.SourceAddress()) != from {
 			return false
 		}
-		if !l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip)) {
+		written := l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip))
+		if l.knocks.note(ip, written, time.Now()); !written {
 			break
 		}
 		l.trackClient(ip)

@@ -62,6 +62,7 @@ type LAN struct {
 	Card    *Card
 	router  *router
 	outward outward
+	knocks  knocks
 	inward  map[flow]position
 	spares  [maxClients]map[flow][]byte // see enqueue
 	waiting [][]byte                    // frames for the card
@@ -89,6 +90,7 @@ func (l *LAN) Arrive() {
 func (l *LAN) Step() (more bool) {
 	more = l.listen(maxTurn)
 	l.probe(time.Now())
+	l.followKnocks(time.Now())
 	return l.flush() || more
 }
 
@@ -114,6 +116,7 @@ func (l *LAN) listen(most int) (more bool) {
 		if !ok {
 			return false
 		}
+		l.knocks.first, l.knocks.spoken = time.Time{}, true
 		l.switchFrame(frame)
 	}
 	return true

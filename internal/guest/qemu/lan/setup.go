@@ -22,14 +22,19 @@ func answerARP(request header.ARP) []byte {
 	if !guestnet.Subnet.Contains(wanted) || wanted == guestnet.Guest {
 		return nil
 	}
-	reply := header.ARP(make([]byte, header.ARPSize))
-	reply.SetIPv4OverEthernet()
-	reply.SetOp(header.ARPReply)
-	copy(reply.HardwareAddressSender(), routerMAC)
-	copy(reply.ProtocolAddressSender(), request.ProtocolAddressTarget())
-	copy(reply.HardwareAddressTarget(), request.HardwareAddressSender())
-	copy(reply.ProtocolAddressTarget(), request.ProtocolAddressSender())
-	return reply
+	return arp(header.ARPReply, request.ProtocolAddressTarget(), request.HardwareAddressSender(), request.ProtocolAddressSender())
+}
+
+// arp returns a message of the router's.
+func arp(op header.ARPOp, from, toMAC, to []byte) header.ARP {
+	message := header.ARP(make([]byte, header.ARPSize))
+	message.SetIPv4OverEthernet()
+	message.SetOp(op)
+	copy(message.HardwareAddressSender(), routerMAC)
+	copy(message.ProtocolAddressSender(), from)
+	copy(message.HardwareAddressTarget(), toMAC)
+	copy(message.ProtocolAddressTarget(), to)
+	return message
 }
 
 // dhcpRequest returns the payload of a packet that is for a DHCP server.

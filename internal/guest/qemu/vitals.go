@@ -1,0 +1,78 @@
+package qemu
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+)
+
+const (
+	checkEvery = time.Second
+
+	// deafAfter is how many checks may pass before QEMU answers one.
+	deafAfter = 5
+
+	// A guest whose network has not answered a user is woken after wakeAfter, and is reported after deadAfter, which outlasts a restart.
+	wakeAfter = time.Second
+	deadAfter = 30 * time.Second
+)
+
+// vitals follow a machine that should be running.
+type vitals struct {
+	checkAt clock.Time
+	missed  atomic.Int32 // checks since QEMU last answered
+	halted  atomic.Bool  // as of that answer
+}
+
+// checkVitals does what is due, and says why the guest does not really run, if it does not.
+func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
+	w, ignored := &v.vitals, v.users.lan.Ignored()
+	if now >= w.checkAt {
+		if w.checkAt = now.Add(checkEvery); v.disk.traffic.inFlight.Load() == 0 { // a wait for the disk is the disk's to report
+			w.missed.Add(1)
+		}
+		v.qemu.aside(func() {
+			w.halted.Store(v.qemu.revive())
+			if w.missed.Store(0); wakeAfter <= ignored && ignored < deadAfter { // or a guest with no network would never lock its screen
+				v.qemu.wake()
+			}
+		})
+	}
+	switch {
+	case w.missed.Load() > deafAfter:
+		return "its QEMU does not answer"
+	case w.halted.Load():
+		return "its QEMU keeps halting it"
+	case ignored >= deadAfter && v.users.lan.HasSpoken():
+		return "its guest has stopped answering on its network, and does not wake"
+	}
+	return ""
+}
+
+// revive reports whether the machine had halted, and if so has it go on. If it cannot, as after an internal error of KVM,
+// QEMU is ended, so that the desktop boots again.
+func (e *emulator) revive() (halted bool) {
+	var machine struct {
+		Running bool
+		Status  string
+	}
+	if e.monitor.Execute("query-status", nil, &machine) != nil || machine.Running { // it fails only as QEMU ends
+		return false
+	}
+	if e.resume() != nil {
+		e.haltedIn.Store(&machine.Status)
+		_ = e.cmd.Process.Kill() // or it has ended already
+	}
+	return true
+}
+
+// wake taps the keyboard's wake key, which ends a suspend to idle and means nothing to a guest that is awake.
+func (e *emulator) wake() {
+	var events []qmp.Args
+	for _, down := range []bool{true, false} {
+		events = append(events, qmp.Args{"type": "key", "data": qmp.Args{"down": down, "key": qmp.Args{"type": "qcode", "data": "wake"}}})
+	}
+	_ = e.monitor.Execute("input-send-event", qmp.Args{"events": events}, nil) // it is refused while the machine is halted
+}
