@@ -103,10 +103,10 @@ var ErrShortfall = errors.New("the move waits for a third replica")
 // With one peer, that peer alone could end the freeze, unless the source pairs.
 func (s *State) Shortfall(d *Desktop, inStep []cluster.Node, sourcePairs bool) error {
 	relieving := d.Presence == Resident && (s.hosts(d.Host.Node) != nil || s.Ailing(d.Host.Node)) // its one peer is then the old host
-	if len(inStep) >= Replication || relieving {
+	if len(inStep) >= Replication || relieving || sourcePairs && s.Pairs(d, len(inStep)) {
 		return nil
 	}
-	cause, pairs := "too few of its nodes are up", sourcePairs && s.Pairs(d, len(inStep))
+	cause := "too few of its nodes are up"
 	for _, n := range slices.Concat(slices.Sorted(maps.Keys(s.Nodes)), d.Copies()) {
 		switch holder, health := slices.Contains(d.Copies(), n), s.Nodes[n].Health; {
 		case slices.Contains(inStep, n) || health == Lost:
@@ -115,11 +115,8 @@ func (s *State) Shortfall(d *Desktop, inStep []cluster.Node, sourcePairs bool) e
 		case holder && s.Ailing(n) && len(inStep) == Replication-1: // X7
 			return nil
 		case holder:
-			cause, pairs = fmt.Sprint(n, " is catching up"), false
+			cause = fmt.Sprint(n, " is catching up")
 		}
-	}
-	if pairs {
-		return nil
 	}
 	return fmt.Errorf("%w at site %s, since with two a single fault could freeze the desktop for long: %s", ErrShortfall, s.Site, cause)
 }

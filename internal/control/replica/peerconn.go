@@ -211,7 +211,7 @@ func (l *peerConn) copy(todo []page.Number) {
 	}
 	r, session, batch := l.w.r, l.session, todo[:min(len(todo), copyBatch)]
 	again := l.inSession(func() { l.copy(todo) })
-	r.cfg.Copies.acquire(func(release func()) {
+	r.cfg.Copies.acquire(l.w.urgent, func(release func()) {
 		var blocks []store.Block
 		var err error
 		r.cfg.Loop.Go(func() { blocks, err = r.Store().Get(batch) }, func() {

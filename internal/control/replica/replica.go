@@ -55,6 +55,9 @@ type Config struct {
 	// Copies to lagging peers, and steps of compaction, each have a throttle that the node's replicas share.
 	Copies, Tidying *Throttle
 
+	// Moving reports whether a move to this site or inside it waits for the disk. Its copies then go first.
+	Moving func() bool
+
 	// Hosted means that this node runs the desktop, or is about to, so that the replica opens without a sync.
 	Hosted bool
 
@@ -342,7 +345,7 @@ func (r *Replica) tidy() {
 	var more bool
 	var err error
 	r.tidying = true
-	r.cfg.Tidying.acquire(func(release func()) {
+	r.cfg.Tidying.acquire(nil, func(release func()) {
 		if r.closing != nil {
 			release()
 			return

@@ -148,6 +148,11 @@ func (w *Writer) Copying() bool {
 	})
 }
 
+// urgent reports whether a desktop's writes or its move wait for a peer to catch up.
+func (w *Writer) urgent() bool {
+	return !w.role.Standby && !slices.ContainsFunc(w.conns, (*peerConn).inStep) || w.r.cfg.Moving()
+}
+
 // Write stores the blocks, which must not be changed afterwards. It calls done once they,
 // and all earlier writes, are synced on two listed replicas and held by this one (D1), however long that takes.
 //
@@ -220,7 +225,7 @@ func (w *Writer) advance() {
 func (w *Writer) safe(p store.Position) bool {
 	switch synced := w.synced.Compare(p) >= 0; {
 	case w.role.Standby:
-		return synced && !slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.phase == streaming && !l.peer.Slow && l.synced.Compare(p) < 0 })
+		return synced && !slices.ContainsFunc(w.conns, func(l *peerConn) bool { return l.inStep() && !l.peer.Slow && l.synced.Compare(p) < 0 })
 	case synced:
 		return w.peersWith(p) >= 1
 	}

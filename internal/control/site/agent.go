@@ -168,7 +168,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.outbox = outbox.New(a.node)
 	a.mismatches = &mismatches{node: a.node, sites: a.outbox, own: outbox.NewOwn(a.node)}
 	a.uplink.Store(new(ledger.Uplink))
-	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
+	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.refresh)

@@ -128,6 +128,7 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		Marked:  d.marked(),
 		Excuses: func() bool { return d.agent.ledger.Guarded() && !d.othersLive() },
 		Room:    &d.agent.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
+		Moving:   d.awaited,
 		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },
 		MaySpill: func() bool { return d.agent.ledger.Version >= spillsSince },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
@@ -207,6 +208,9 @@ func (d *desktop) peers() []replica.Peer {
 			continue
 		}
 		p := replica.Peer{Member: d.agent.ledger.Member(node), Joined: n.Joined, Unlistings: rec.Unlistings, Slow: d.agent.ledger.Ailing(node), Replaces: node}
+		if a := rec.Attempt; a.Inbound() && !slices.Contains(ledger.NodesOf(a.Replicas), node) {
+			p.Slow = true
+		}
 		if p.Listed = slices.Contains(listed, p.Member); node == rec.Joining {
 			p.Replaces = rec.Leaving
 		}

@@ -20,7 +20,7 @@ import (
 func Run(seed uint64, trace io.Writer) error { return simulate(seed, trace, chaos) }
 
 // chaos is made of rounds, between which the world comes to rest.
-// A round has one fault aimed at a cutover, under all the limits, or is a storm.
+// A round has one fault aimed at a cutover, under all the limits, or one that lasts while moves must arrive, or is a storm.
 func chaos(w *world) {
 	cfg := config{
 		failoverAfter: w.between(2*time.Second, 6*time.Second),
@@ -28,6 +28,7 @@ func chaos(w *world) {
 		slowSyncs:     pick(w, 0, 0.02, 0.3),
 		think:         pick(w, 40*time.Millisecond, 150*time.Millisecond, 400*time.Millisecond),
 		encode:        w.chance(0.2),
+		detours:       w.chance(0.7), // without them, cuts act as those do that spare knocks
 	}
 	for range pick(w, 2, 2, 3, 3, 4) {
 		cfg.sites = append(cfg.sites, pick(w, 3, 3, 3, 4, 5))
@@ -39,12 +40,9 @@ func chaos(w *world) {
 		w.create(name, w.anySite())
 	}
 	for range 2 {
-		if w.rest(); w.chance(0.4) {
-			w.aimedRound()
-		} else {
-			w.storm()
-			w.net.weather = fair
-		}
+		w.rest()
+		pick(w, w.impairedRound, w.aimedRound, w.aimedRound, w.storm, w.storm, w.storm)()
+		w.net.weather = fair
 	}
 	if w.chance(0.15) {
 		w.rest()
@@ -215,7 +213,12 @@ func (w *world) strike(n *node, backups map[*node]*memfs.FS) *fault {
 		func() *fault { return n.slowDisk(300 * time.Millisecond) },
 		func() *fault { return n.slowDisk(5 * time.Second) },
 		func() *fault { return n.failSyncs(pick(w, 0.3, 1)) },
-		n.hangDisk,
+		n.hangDisk, n.repair,
+		func() *fault { return n.loseWAN(way, n) },
+		func() *fault {
+			other := n.anyNeighbour()
+			return n.loseNeighbour(other, way, n, other)
+		},
 		func() *fault { return w.cut(n.String(), "", way) },
 		func() *fault { return w.cut(n.String(), pick(w, w.site(n.site)...).String(), way) },
 		func() *fault { return w.cut(string(n.site), string(w.anySite()), way) },

@@ -44,6 +44,7 @@ type daemon struct {
 	callsSince time.Duration
 
 	connections map[route]*connection
+	ways        map[*node]*way
 	senders     map[string]*sender
 	receivers   map[string]*receiver
 }
@@ -52,7 +53,7 @@ func openDaemon(n *node) (*daemon, error) {
 	w := n.w
 	d := &daemon{
 		node: n, self: cluster.Member{Node: n.name, Incarnation: n.incarnation}, known: cmp.Or(n.roster, w.roster),
-		connections: map[route]*connection{}, senders: map[string]*sender{}, receivers: map[string]*receiver{},
+		connections: map[route]*connection{}, ways: map[*node]*way{}, senders: map[string]*sender{}, receivers: map[string]*receiver{},
 	}
 	var adopted []guest.Control
 	for _, p := range n.guests {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 )
 
@@ -28,7 +29,8 @@ type weather struct {
 type network struct {
 	w *world
 	weather
-	cuts    []*cut
+	cuts    []*cut // of all that two nodes say to each other
+	paths   []*cut // of what they say directly
 	taps    []*tap
 	stalled []*connection
 
@@ -69,6 +71,7 @@ type route struct {
 // A connection delivers in order to one daemon, until it breaks.
 type connection struct {
 	from    *node
+	third   *daemon // nil for a direct one
 	to      *daemon
 	last    time.Duration // of its deliveries
 	waiting []packet      // for a cut to heal
@@ -93,20 +96,38 @@ func (d *daemon) send(to cluster.Node, msg any) {
 			return
 		}
 	}
-	switch lane := laneOf(msg); {
+	switch lane, third := laneOf(msg), d.tell(p.to, (*detour.Finder).Use); {
 	case lane >= control:
 		d.meterSend(p.to, msg)
-		net.stream(d, route{p.to, lane}, p)
+		net.stream(d, third, route{p.to, lane}, p)
 	case lane == relayed && p.to.site != d.site:
 		net.relay(d.node, p)
 		fallthrough
 	default:
-		net.hop(d.node, p.to, msg, func() { net.deliver(p) })
+		if third == nil || !net.blocked(d.node, p.to) {
+			net.through(d.node, third, p.to, msg, func() { net.deliver(p) })
+		}
 	}
 }
 
 func (n *network) blocked(from, to *node) bool {
 	return slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to) })
+}
+
+// severed reports whether nothing passes directly.
+func (n *network) severed(from, to *node) bool {
+	return n.blocked(from, to) || slices.ContainsFunc(n.paths, func(c *cut) bool { return (*c)(from, to) })
+}
+
+// stalls reports whether a connection delivers nothing at present. Its acknowledgements need the path back.
+func (n *network) stalls(c *connection) bool {
+	pathless := func(a, b *node) bool {
+		return n.severed(a, b) || slices.ContainsFunc(n.paths, func(c *cut) bool { return (*c)(b, a) })
+	}
+	if c.third == nil {
+		return pathless(c.from, c.to.node)
+	}
+	return n.blocked(c.from, c.to.node) || pathless(c.from, c.third.node) || pathless(c.third.node, c.to.node)
 }
 
 // hop carries a datagram over one link.
@@ -116,7 +137,7 @@ func (n *network) hop(from, to *node, msg any, arrive func()) {
 	if from.site == to.site {
 		loss = n.lanLoss
 	}
-	if n.blocked(from, to) || w.chance(loss) {
+	if n.severed(from, to) || w.chance(loss) {
 		return
 	}
 	for again := true; again; again = w.chance(n.repeats) {
@@ -157,25 +178,39 @@ func (n *network) relay(from *node, p packet) {
 func (n *network) deliver(p packet) {
 	if d := p.to.daemon; d != nil {
 		n.w.delivered(p)
-		d.call(func() { d.receive(p.from, p.msg) }, &d.messages)
+		d.call(func() {
+			if laneOf(p.msg) < control {
+				d.tell(n.w.byName[p.from.Node], (*detour.Finder).Heard)
+			}
+			d.receive(p.from, p.msg)
+		}, &d.messages)
 	}
 }
 
-func (n *network) stream(d *daemon, r route, p packet) {
-	c, blocked := d.connections[r], n.blocked(d.node, p.to)
+func (n *network) stream(d *daemon, third *node, r route, p packet) {
+	var via *daemon
+	if third != nil {
+		if via = third.daemon; !third.awake() {
+			return
+		}
+	}
+	c := d.connections[r]
+	if c != nil && c.third != via {
+		c.broken, c = n.w.chance(0.5), nil
+		delete(d.connections, r)
+	}
 	if c != nil && (c.to.dead || len(c.waiting) == socketBuffer || n.w.chance(n.breaks)) {
 		c.broken = n.w.chance(0.5) // or else what it holds may yet arrive, after its successor's messages
 		delete(d.connections, r)
 		return
 	}
 	if c == nil {
-		if blocked || p.to.daemon == nil {
+		if c = (&connection{from: d.node, third: via, to: p.to.daemon}); c.to == nil || n.stalls(c) {
 			return
 		}
-		c = &connection{from: d.node, to: p.to.daemon}
 		d.connections[r] = c
 	}
-	if !blocked && len(c.waiting) == 0 {
+	if !n.stalls(c) && len(c.waiting) == 0 {
 		n.carry(c, p)
 		return
 	}
@@ -194,17 +229,19 @@ func (n *network) carry(c *connection, p packet) {
 }
 
 // sever makes a cut, and returns the function that heals it.
-func (n *network) sever(c cut) (heal func()) {
-	n.cuts = append(n.cuts, &c)
+func (n *network) sever(c cut) (heal func()) { return n.severIn(&n.cuts, c) }
+
+func (n *network) severIn(cuts *[]*cut, c cut) (heal func()) {
+	*cuts = append(*cuts, &c)
 	return func() {
-		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == &c })
+		*cuts = slices.DeleteFunc(*cuts, func(other *cut) bool { return other == &c })
 		n.stalled = slices.DeleteFunc(n.stalled, n.retransmit)
 	}
 }
 
 // retransmit sends what a connection has kept, unless it is still cut.
 func (n *network) retransmit(c *connection) bool {
-	if n.blocked(c.from, c.to.node) {
+	if n.stalls(c) {
 		return false
 	}
 	c.last = max(c.last, n.w.now+n.w.between(0, 200*time.Millisecond))

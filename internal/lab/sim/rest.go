@@ -108,6 +108,11 @@ func (n *node) unrest() error {
 	if err := agent.DiskError(); err != nil {
 		return err
 	}
+	for _, peer := range n.w.nodes {
+		if y := n.daemon.ways[peer]; y != nil && y.detoured() {
+			return fmt.Errorf("it still reaches %s through a third node", peer)
+		}
+	}
 	if len(state.Claims) > 0 {
 		return errors.New("a name is still claimed")
 	}

@@ -68,7 +68,7 @@ func TestAMoveWaitsForAnAilingReplicaThatIsOnlyKeepingItsLastProcess(t *testing.
 func TestAKeeperSaysThatItHasLongBeenUnreadyOnlyWhileItIs(t *testing.T) {
 	playOn(t, config{sites: []int{3, 3}, failoverAfter: time.Minute}, *plays, func(s stage) {
 		unready := func() error { return s.node("b/1").daemon.agent.Unready(s.d.name, true) }
-		cut := lose[replica.Probe](s, to("b/3"))
+		cut := lose[replica.Probe](s, to("b"))
 		s.d.move("b/1")
 		next[handoff.Decline](s)
 		s.run(5 * time.Second)

@@ -31,6 +31,7 @@ type config struct {
 	room          int           // the desktops that a node has memory for; zero for ample
 	keepStandbys  bool          // rather than discard those that nobody feeds
 	metered       bool          // keep each node's usage
+	detours       bool          // nodes look for ways round cut paths
 	encode        bool          // pass messages through their wire format
 }
 

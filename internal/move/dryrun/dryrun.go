@@ -71,6 +71,10 @@ func (f Forecaster) Run(ctx context.Context, name string, site cluster.Site, nod
 			r.result.Wait = state.Pause.Err(state.Site).Error()
 		} else if held := state.ErrIfHeld(state.Desktop(name)); held != nil && site != state.Site {
 			r.result.Wait = held.Error()
+		} else if site == state.Site && r.result.Wait == "" && r.result.Host != "" { // the node that was asked cannot tell who lags
+			if repair := f.Config.Site.Agent.AwaitsRepair(name, r.result.Host, state.Desktop(name).Stopped, false); repair != nil {
+				r.result.Wait = repair.Error()
+			}
 		}
 	})
 	return r.result, err
