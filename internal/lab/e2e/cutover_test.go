@@ -76,15 +76,19 @@ var detours = []detour{
 
 func TestAFaultAtEveryStepOfACutover(t *testing.T) {
 	t.Parallel()
+	// A node that is cut off again and again has its alarm held for longer each time, in the end for nearly all our patience.
+	const stepsPerCluster = 8
 	for _, fault := range nodeFaults() {
-		t.Run(fault.name, func(t *testing.T) {
-			w := newWorld(t, shaped(100))
-			for _, way := range detours {
-				for _, name := range way.steps {
-					w.each(name, func(w *world) { w.cutOver(name, way, fault) })
-				}
+		for _, way := range detours {
+			for names := range slices.Chunk(way.steps, stepsPerCluster) {
+				t.Run(fault.name+" from "+names[0], func(t *testing.T) {
+					w := newWorld(t, shaped(100))
+					for _, name := range names {
+						w.each(name, func(w *world) { w.cutOver(name, way, fault) })
+					}
+				})
 			}
-		})
+		}
 	}
 }
 
