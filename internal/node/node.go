@@ -106,6 +106,9 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 		return err
 	}
 	defer n.witness.close()
+	if _, err := generations(); err != nil {
+		log.Warn("this node cannot ask its hypervisor whether it has been loaded from a snapshot: let the daemon read the device", "error", err)
+	}
 	if err := n.loadAddresses(ctx); err != nil {
 		return err
 	}
@@ -277,8 +280,8 @@ func (n *node) open(ctx context.Context) error {
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, FS: n.disk, LedgerFS: n.reserve.FS(n.disk), Dir: n.cfg.DataDir,
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
-		Boot:   func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
+		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})

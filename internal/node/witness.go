@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,7 @@ type witness struct {
 	incarnation cluster.Incarnation
 	intact      bool
 	attested    atomic.Bool
+	generation  uint64 // of the machine, as the daemon started
 
 	lock  *os.File
 	place string // this boot and this folder, with its time of birth, since a new folder often gets an old one's inode
@@ -55,6 +57,10 @@ func openWitness(dataDir, runDir string) (*witness, error) {
 		lock: lock, place: fmt.Sprintf("%s %d:%d %d %d.%09d", boot, stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec),
 		paths: [2]string{filepath.Join(dataDir, "witness"), filepath.Join(runDir, "witness")},
 	}
+	if err := w.noteGeneration(filepath.Join(runDir, "generation")); err != nil {
+		lock.Close()
+		return nil, err
+	}
 	onDisk, _ := os.ReadFile(w.paths[0])
 	inMemory, _ := os.ReadFile(w.paths[1])
 	_, _ = fmt.Sscan(string(onDisk), &w.incarnation)
@@ -64,6 +70,32 @@ func openWitness(dataDir, runDir string) (*witness, error) {
 	}
 	return w, nil
 }
+
+// generations counts the times that the machine has been loaded from a snapshot, or else says why it cannot.
+var generations = sync.OnceValues(func() (func() uint64, error) { return clock.Generations(clock.VMClock) })
+
+func generation() uint64 {
+	count, _ := generations() // the daemon logs the error
+	return count()
+}
+
+// noteGeneration retracts the witness of a machine that has been loaded from a snapshot since an earlier daemon started (D9).
+func (w *witness) noteGeneration(path string) error {
+	w.generation = generation()
+	now := fmt.Appendln(nil, w.generation)
+	switch was, err := os.ReadFile(path); {
+	case bytes.Equal(was, now):
+		return nil
+	case err == nil:
+		if err := w.retract(); err != nil {
+			return err
+		}
+	}
+	return vfs.WriteFile(vfs.OS, path, now)
+}
+
+// putBack reports whether that has happened since this daemon started.
+func (w *witness) putBack() bool { return generation() != w.generation }
 
 var errFolderReplaced = errors.New("the data folder has been removed, replaced or unmounted while the daemon ran")
 

@@ -103,3 +103,22 @@ func TestAWitnessComesBackToAnEmptiedRunFolderOnlyOnceTheNodeIsIdle(t *testing.T
 		require.Equal(t, idle, start(t, data, run, false).intact)
 	}
 }
+
+func TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation(t *testing.T) {
+	var loads uint64
+	device := generations
+	t.Cleanup(func() { generations = device })
+	generations = func() (func() uint64, error) { return func() uint64 { return loads }, nil }
+
+	data, run := t.TempDir(), t.TempDir()
+	first := start(t, data, run, true)
+	require.False(t, first.putBack())
+	loads++
+	require.True(t, first.putBack())
+	second := start(t, data, run, true)
+	require.NotEqual(t, first.incarnation, second.incarnation)
+	require.False(t, second.putBack())
+
+	require.NoError(t, os.Remove(filepath.Join(run, "generation")), "as a release that writes none leaves it")
+	require.Equal(t, second.incarnation, start(t, data, run, true).incarnation)
+}

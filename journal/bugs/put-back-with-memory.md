@@ -11,8 +11,14 @@ Only the sender judges, by its own clock, so a ping that was merely overtaken do
 
 **Cost.** Nine bytes in each answer to a ping, and some more in a failover's. A failover is 100 ms longer if a ping falls between two of its answers.
 
-**Status** open if the third node has not heard from it since the snapshot or has restarted its daemon, or if the clock is past the last time that was heard, as when the hypervisor sets it forward.
-In the first case no fix is possible. Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then. An alarm would have to come with every failover after a pause.
-A count of pings in place of the clock would cover the last case. It was not taken, since it must outlive the daemon in `run_dir`, and restoring that folder would then reboot a node's desktops, which [marks](../marks.md) were made to avoid.
+**Second fix.** Two more cases were first thought to have none.
 
-**Test.** `TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite` in the simulation. `TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites` shows what is open. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.
+- A hypervisor may set the clock forward, past the last time that was heard. A count of pings was turned down, since it would have to outlive the daemon in `run_dir`. It need not: a snapshot with memory brings the very daemon back. So pings also carry a count of ticks, which each daemon begins at the machine's clock.
+- No byte differs from a pause only if the hypervisor says nothing. One that has a vmclock device counts the times that it has loaded the machine from a snapshot. The daemon maps that page, looks at it before each message, and notes the count in `run_dir` for its successor.
+
+That costs another 16 bytes in each ping and its answer, and one load for each message. The count also rises when a machine is only saved and resumed, which then reboots its desktops.
+
+**What is left** is a limit in the guarantees: a hypervisor that says nothing, and a third node that has not heard from the node since the snapshot, or has restarted its daemon, or is cut off from it until its clocks have caught up.
+Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then.
+
+**Test.** `internal/lab/sim/marks_test.go`, `TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation`, and a file laid out as the device's page. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.

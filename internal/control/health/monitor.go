@@ -37,8 +37,9 @@ const (
 
 // Ping asks a partner for a Pong.
 type Ping struct {
-	Sent  clock.Time
-	Probe bool `cbor:",omitempty"` // the sender's disk is slow, so it needs a fresh reading of the partner's
+	Sent   clock.Time
+	Steady clock.Time `cbor:",omitempty"` // as Monitor.Steady
+	Probe  bool       `cbor:",omitempty"` // the sender's disk is slow, so it needs a fresh reading of the partner's
 }
 
 // Pong answers it.
@@ -47,6 +48,7 @@ type Pong struct {
 	Vitals Vitals
 
 	Answered clock.Time `cbor:",omitempty"` // by the partner's clock
+	Steady   clock.Time `cbor:",omitempty"` // and as its Monitor.Steady
 }
 
 // Config says what a Monitor works with. Its functions are called on the loop, except for Sync.
@@ -75,7 +77,8 @@ type Config struct {
 // A Monitor watches one node. Its methods are called on its loop.
 type Monitor struct {
 	cfg    Config
-	due    clock.Time      // the next tick
+	due    clock.Time // the next tick
+	steady clock.Time
 	late   []time.Duration // of the last ticks
 	paths  map[cluster.Node]*path
 	vitals Vitals
@@ -89,10 +92,13 @@ type Monitor struct {
 
 // Start starts a monitor, which runs for as long as its loop does.
 func Start(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, late: make([]time.Duration, lateTicks), paths: map[cluster.Node]*path{}}
+	m := &Monitor{cfg: cfg, steady: cfg.Loop.Now(), late: make([]time.Duration, lateTicks), paths: map[cluster.Node]*path{}}
 	m.wait()
 	return m
 }
+
+// Steady returns a clock that begins at the node's own, and then only counts ticks. So it never jumps, and never goes back in one boot.
+func (m *Monitor) Steady() clock.Time { return m.steady }
 
 func (m *Monitor) wait() {
 	m.due = m.cfg.Loop.Now().Add(tick)
@@ -104,7 +110,7 @@ func (m *Monitor) Receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case Ping:
 		m.asked = m.asked || msg.Probe
-		m.cfg.Send(from, Pong{msg.Sent, m.vitals, m.cfg.Loop.Now()})
+		m.cfg.Send(from, Pong{msg.Sent, m.vitals, m.cfg.Loop.Now(), m.steady})
 	case Pong:
 		if p := m.paths[from]; p != nil {
 			p.answered(m.cfg.Loop.Now(), msg)
@@ -132,6 +138,7 @@ func (m *Monitor) DisksAreOut() bool {
 }
 
 func (m *Monitor) tick() {
+	m.steady = min(m.steady.Add(tick), m.cfg.Loop.Now())
 	now := m.cfg.Loop.Now()
 	m.late = append(m.late[1:], now.Sub(m.due))
 	m.wait()
@@ -153,7 +160,7 @@ func (m *Monitor) tick() {
 	slow := m.vitals.Sync > slowSync || m.judge.ailment.Cause == ledger.SlowDisk
 	for _, node := range partners {
 		m.paths[node].sent(now)
-		m.cfg.Send(node, Ping{now, slow})
+		m.cfg.Send(node, Ping{now, m.steady, slow})
 	}
 	switch {
 	case m.probing:

@@ -106,7 +106,12 @@ func (r *Replica) Unmarked() bool { return r.doubt != nil && r.doubt.unmarked }
 
 // Disown has an Unmarked replica unlisted, since only a host's can hear its peers.
 func (r *Replica) Disown() {
-	r.wentBack("its mark in run_dir has been copied, changed or removed, so nothing shows that it has not")
+	if r.Held() != (store.Position{}) {
+		r.wentBack("its mark in run_dir has been copied, changed or removed, so nothing shows that it has not")
+		return
+	}
+	r.cfg.Log.Info("this node has no copy of the disk yet, and is not counted until it has one") // as when it was placed here between two daemons
+	r.distrust()
 }
 
 // Awaited returns those of the given peers that have yet to say where they stand.
@@ -124,6 +129,10 @@ func (r *Replica) setMark() {
 // wentBack has the replica unlisted. It is then as good as the old disk of a new incarnation, and catches up as that would.
 func (r *Replica) wentBack(evidence string) {
 	r.cfg.Log.Error("this node's copy of the disk has gone back, and is not used until it has caught up", "evidence", evidence)
+	r.distrust()
+}
+
+func (r *Replica) distrust() {
 	r.behind, r.doubt = true, nil
 	r.unlist()
 }

@@ -104,6 +104,9 @@ type Config struct {
 	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
 	Stuck func(name string) bool
 
+	// PutBack, unless it is nil, reports whether the machine is known to have been loaded from a snapshot in this incarnation.
+	PutBack func() bool
+
 	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
 	Admitted func()
 
@@ -278,6 +281,9 @@ func (a *Agent) Send(to cluster.Node, msg any) {
 
 // Receive takes one of Messages.
 func (a *Agent) Receive(from cluster.Member, msg any) {
+	if a.putBack() {
+		return
+	}
 	local := from.Node.Site() == a.site()
 	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) && (!local || !a.givesWayTo(msg)) {
 		_, raft := msg.(consensus.Raft)

@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -10,10 +11,11 @@ import (
 )
 
 // A node that is a virtual machine can be put back with its memory, and so with its incarnation and its marks.
-// Its clock then goes back too, which the nodes that have heard from it since can tell (D9).
+// Some hypervisors say so. Otherwise its clocks have gone back too, which the nodes that have heard from it since can tell (D9).
+// A hypervisor may then set the machine's clock forward, but not the daemon's count of ticks. That in turn begins again with each daemon.
 
 // ErrPutBack ends a daemon whose node must begin again as after a reboot.
-var ErrPutBack = errors.New("another node has heard from this one at a time that its clock has yet to reach, so it has been put back with its memory")
+var ErrPutBack = errors.New("this node has been put back with its memory")
 
 // overtakenBy is how late a ping may be without an answer that says so, which would be harmless but of no use.
 const overtakenBy = time.Second
@@ -22,33 +24,46 @@ const overtakenBy = time.Second
 type Chime struct {
 	Member cluster.Member
 	At     clock.Time
+	Steady clock.Time `cbor:",omitempty"` // as health.Monitor.Steady
 }
+
+// lead returns how far a chime is ahead of another, by whichever clock shows more.
+func (c Chime) lead(other Chime) (lead time.Duration) {
+	if c.Member == other.Member && other.At != 0 {
+		lead = c.At.Sub(other.At)
+	}
+	if c.Member == other.Member && other.Steady != 0 {
+		lead = max(lead, c.Steady.Sub(other.Steady))
+	}
+	return lead
+}
+
+// chime returns this node's own.
+func (a *Agent) chime() Chime { return Chime{a.cfg.Self, a.now(), a.vitals.monitor.Steady()} }
 
 // chimes has the latest that is known of each node's clock.
 type chimes map[cluster.Node]Chime
 
 func (cs chimes) add(c Chime) {
-	if known := cs[c.Member.Node]; known.Member != c.Member || known.At < c.At {
-		cs[c.Member.Node] = c
+	if known := cs[c.Member.Node]; known.Member == c.Member {
+		c.At, c.Steady = max(c.At, known.At), max(c.Steady, known.Steady)
 	}
+	cs[c.Member.Node] = c
 }
 
 // outrun reports whether a later one of the same incarnation is known. The message may only have been overtaken.
-func (cs chimes) outrun(c Chime) bool {
-	known := cs[c.Member.Node]
-	return c.At != 0 && known.Member == c.Member && c.At < known.At
-}
+func (cs chimes) outrun(c Chime) bool { return cs[c.Member.Node].lead(c) > 0 }
 
 // healthCame notes the sender's clock.
 func (a *Agent) healthCame(from cluster.Member, msg any) {
 	c := Chime{Member: from}
 	switch msg := msg.(type) {
 	case health.Ping:
-		c.At = msg.Sent
+		c.At, c.Steady = msg.Sent, msg.Steady
 	case health.Pong:
-		c.At = msg.Answered
+		c.At, c.Steady = msg.Answered, msg.Steady
 	}
-	if a.chimes.outrun(c) && a.chimes[from.Node].At.Sub(c.At) > overtakenBy {
+	if a.chimes[from.Node].lead(c) > overtakenBy {
 		a.Send(from.Node, a.chimes[from.Node])
 	}
 	a.chimes.add(c)
@@ -56,9 +71,18 @@ func (a *Agent) healthCame(from cluster.Member, msg any) {
 }
 
 func (a *Agent) chimeCame(c Chime) {
-	if c.Member == a.cfg.Self && c.At > a.now() {
-		a.quit(ErrPutBack)
+	if c.lead(a.chime()) > 0 {
+		a.quit(fmt.Errorf("%w: another has heard from it at a time that it has yet to reach", ErrPutBack))
 	}
+}
+
+// putBack ends the daemon if its hypervisor says so. It comes before each message, since nothing that it then knows may be its answer.
+func (a *Agent) putBack() bool {
+	if a.cfg.PutBack == nil || !a.cfg.PutBack() {
+		return false
+	}
+	a.quit(fmt.Errorf("%w: its hypervisor has loaded it from a snapshot", ErrPutBack))
+	return true
 }
 
 // chimesOf returns what this node knows of the members' clocks.

@@ -28,9 +28,10 @@ type Reading struct {
 	Branch     uint64     `cbor:",omitempty"`
 	Provenance Provenance `cbor:",omitzero"`
 
-	// At is by its sender's clock, and Heard is what that knows of the other replicas' (D9).
-	At    clock.Time `cbor:",omitempty"`
-	Heard []Chime    `cbor:",omitempty"`
+	// At and Steady are by its sender's clocks, and Heard is what that knows of the other replicas' (D9).
+	At     clock.Time `cbor:",omitempty"`
+	Steady clock.Time `cbor:",omitempty"`
+	Heard  []Chime    `cbor:",omitempty"`
 }
 
 // A failover is the leader's reading of a desktop's replicas in one epoch.
@@ -51,7 +52,7 @@ func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
 	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.held.Replica() != nil && d.held.Replica().Idle() && d.held.ID() == d.record.Spec.ID {
 		stamp := d.held.Replica().Stamp()
-		a.Send(from, Reading{r, stamp.Position, stamp.Branch, d.provenance(), a.now(), a.chimesOf(d.record.Replicas)})
+		a.Send(from, Reading{r, stamp.Position, stamp.Branch, d.provenance(), a.now(), a.chime().Steady, a.chimesOf(d.record.Replicas)})
 	}
 }
 
@@ -84,7 +85,7 @@ func (f *failover) note(from cluster.Member, r Reading) {
 			f.heard.add(c)
 		}
 	}
-	f.readAt.add(Chime{from, r.At})
+	f.readAt.add(Chime{from, r.At, r.Steady})
 	f.positions[from], f.provenances[from.Node] = r.Position, r.Provenance
 	maps.DeleteFunc(f.positions, func(m cluster.Member, _ store.Position) bool { return f.heard.outrun(f.readAt[m.Node]) })
 }

@@ -71,7 +71,8 @@ func openDaemon(n *node) (*daemon, error) {
 		Remaining: d.remaining,
 		Intact:    n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
-		Served: n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
+		PutBack: func() bool { return n.loaded == n.incarnation },
+		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
 	return d, err
 }

@@ -1,17 +1,19 @@
 package sim
 
 import (
+	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // restoresOfMarks are what may become of a node's run_dir when its data folder is put back.
@@ -162,18 +164,52 @@ func TestAPeerWhoseClockIsPutBackWithItsMemoryCostsNoWrite(t *testing.T) {
 	})
 }
 
-func TestAPeerPutBackWithItsMemoryDoesNotSpeakForTheHostsWrites(t *testing.T) {
-	var reached bool
-	err := simulate(0, nil, func(w *world) {
-		w.build(config{sites: []int{3, 3}, failoverAfter: shortFailover, think: 60 * time.Millisecond, snapshotEvery: 64})
-		w.rest()
-		s := stage{w, w.create("ann", "a")}
-		s.rest()
-		s.runsOn("a/1", 0)
+func TestAPeerWhoseClockIsSetForwardAfterItIsPutBackCostsNoWrite(t *testing.T) {
+	for name, told := range map[string]bool{"it is told, and begins again": true, "a failover reads it first": false} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{3, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+				if !told {
+					lose[site.Chime](s)
+				}
+				s.goesBackWithMemory(20*time.Second, true)
+				s.run(time.Millisecond)
+				s.node("a/2").origin += clock.Time(time.Minute)
+				s.staysStopped(2 * s.failoverAfter)
+			})
+		})
+	}
+}
+
+func TestAPeerWhoseHypervisorSaysThatItWasPutBackCostsNoWrite(t *testing.T) {
+	play(t, func(s stage) {
+		n := s.node("a/2")
 		s.goesBackWithMemory(time.Second, false)
-		reached = true
-		s.run(3 * s.failoverAfter)
+		n.loaded, n.trouble.ahead = n.incarnation, true
+		s.staysStopped(3 * s.failoverAfter)
 	})
-	require.True(t, reached, err)
-	openbug.Shows(t, "put-back-with-memory", func(t openbug.T) { require.NoError(t, err) })
+}
+
+// This is a limit, which docs/guarantees.md argues.
+func TestAPeerThatIsPutBackWithNoSignSpeaksForTheHostsWrites(t *testing.T) {
+	err := staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(s stage) {
+		s.goesBackWithMemory(time.Second, false)
+		s.run(3 * s.failoverAfter)
+	})(0, nil)
+	require.ErrorContains(t, err, "C3")
+}
+
+func TestADesktopThatIsPlacedBetweenTwoDaemonsIsNotSaidToHaveGoneBack(t *testing.T) {
+	eachSeed(t, *plays, func(seed uint64, _ io.Writer) error {
+		var log strings.Builder
+		return staged(config{sites: []int{3}, failoverAfter: shortFailover}, func(s stage) {
+			s.stormy = true
+			away := others(s.site("a"), s.leader("a"), s.node("a/1"))[0]
+			down := away.crashDaemon()
+			s.d = s.create("bob", "a")
+			s.until("it has booted, or waits for that node", soon, func() bool { return s.d.record != nil && (s.d.record.Started || s.d.record.Host.Node == away.name) })
+			down.heal()
+			s.rest()
+			require.NotContains(s, log.String(), "gone back")
+		})(seed, &log)
+	})
 }

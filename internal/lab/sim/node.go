@@ -35,9 +35,10 @@ type node struct {
 
 	on          bool
 	incarnation cluster.Incarnation
-	witness     bool    // a daemon of this incarnation has been admitted (X2)
-	hasServed   bool    // as has one of any
-	daemon      *daemon // nil while none runs
+	witness     bool                // a daemon of this incarnation has been admitted (X2)
+	loaded      cluster.Incarnation // in which its hypervisor says that it was loaded from a snapshot
+	hasServed   bool                // as has one of any
+	daemon      *daemon             // nil while none runs
 	guests      []*process
 	frozen      bool // with all its processes
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // afterPowerCuts returns disks whose log has synced a record just before the power failed. Some have its watermark.
@@ -45,18 +44,23 @@ func TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
 	})
 }
 
-func TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
+// This is a limit, which docs/guarantees.md argues.
+func TestASyncedRecordThatLosesASectorAfterAPowerCutIsTakenForTorn(t *testing.T) {
 	disks, _ := afterPowerCuts(t, strings.Repeat("head", 1000), "")
-	openbug.Shows(t, "rot-taken-for-torn", func(b openbug.T) {
-		for _, fs := range disks {
-			f, err := fs.Open(path)
-			require.NoError(t, err)
-			_, err = f.WriteAt(make([]byte, sectorSize), sectorSize)
-			require.NoError(t, err)
-			_, _, err = load(fs)
-			require.ErrorIs(b, err, ErrDamaged)
+	dropped := 0
+	for _, fs := range disks {
+		f, err := fs.Open(path)
+		require.NoError(t, err)
+		_, err = f.WriteAt(make([]byte, sectorSize), sectorSize)
+		require.NoError(t, err)
+		if _, contents, err := load(fs); err == nil { // its watermark had not reached the disk
+			require.Empty(t, contents)
+			dropped++
+		} else {
+			require.ErrorIs(t, err, ErrDamaged)
 		}
-	})
+	}
+	require.NotZero(t, dropped)
 }
 
 func TestResumingOnATornTailWaitsForNoSync(t *testing.T) {
