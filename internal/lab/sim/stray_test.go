@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 )
@@ -80,6 +82,25 @@ func TestTwoLedgersOutvoteOneThatARestoreUndidWhateverTheirClocksSay(t *testing.
 				n.fs = tuesday[n]
 			}
 		})
+		s.d.remove()
+	})
+}
+
+// The node may have no vote, and may come up before the others or after them.
+func TestALargerSiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
+	playOn(t, config{sites: []int{5, 3}, failoverAfter: shortFailover, keepStandbys: true}, 3**plays, func(s stage) {
+		tuesday, stray := s.undoesTuesday(s.rand.IntN(4)), pick(s.world, s.site("a")...)
+		s.stormy = true
+		for _, n := range s.site("a") {
+			s.after(s.between(0, 2*time.Second), n.crash().heal)
+		}
+		stray.fs = tuesday[stray]
+		s.run(soon)
+		s.rest()
+		s.keepsWriting(time.Second)
+		for _, n := range s.site("a") {
+			require.Equal(s, s.node("a/1").daemon.agent.State().Lineage, n.daemon.agent.State().Lineage, n)
+		}
 		s.d.remove()
 	})
 }
