@@ -41,13 +41,22 @@ func TestRandomRestoresLoseNoLaterCheckpoint(t *testing.T) {
 		s.doubtful = true
 		g.backUp()
 		for range 12 {
+			s.stormy = true
+			s.after(s.between(0, soon), g.hinderAnother)
+			began := s.now
 			pick(s.world, g.backUp, g.refresh, g.refresh, g.refresh, g.restore, g.restore, g.restart, g.evict, g.undelete, g.move)()
+			s.run(max(began+2*soon-s.now, 0))
 			s.rest()
 			s.keepsWriting(time.Second)
 			g.judge()
 		}
 		s.d.remove()
 	})
+}
+
+// hinderAnother brings a short fault upon a site that does not have the desktop.
+func (g *saga) hinderAnother() {
+	g.hinder(slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n.site == g.d.record.Site || !n.serving() }))
 }
 
 // elsewhere picks another site than the desktop's, and may keep one of its daemons down for a while.
