@@ -64,11 +64,15 @@ func TestImportsPointDownTheTable(t *testing.T) {
 	}))
 }
 
-// The simulator can stand in for a node only while the policy takes the time and all else that it knows as arguments.
-func TestThePolicyHasNoClockSocketOrGoroutine(t *testing.T) {
-	files, err := filepath.Glob("policy/*.go")
-	require.NoError(t, err)
-	require.NotEmpty(t, files)
+// A simulation can stand in for a node only while these take the time and all else that they know as arguments.
+func TestDecisionsHaveNoClockSocketOrGoroutine(t *testing.T) {
+	var files []string
+	for _, pkg := range []string{"policy", "control/recovery"} {
+		own, err := filepath.Glob(pkg + "/*.go")
+		require.NoError(t, err)
+		require.NotEmpty(t, own)
+		files = append(files, own...)
+	}
 	impure := regexp.MustCompile(`(?m)"(context|net|os|sync)[/"]|\btime\.(Now|Since|Until|Sleep|After|NewTi)|^\s*go `)
 	for _, file := range files {
 		source, err := os.ReadFile(file)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -141,12 +140,6 @@ func FuzzParseTarget(f *testing.F) {
 	})
 }
 
-func TestEnumerate(t *testing.T) {
-	for names, want := range map[string]string{"": "", "a": "a", "abc": "a, b and c", "abcdefghijk": "a, b, c, d, e, f, g, h and 3 more"} {
-		require.Equal(t, want, enumerate(strings.Split(names, "")))
-	}
-}
-
 var one, two, three = cluster.Member{Node: "a/1", Incarnation: 1}, cluster.Member{Node: "a/2", Incarnation: 1}, cluster.Member{Node: "a/3", Incarnation: 1}
 
 func resident() *ledger.Desktop {
@@ -171,26 +164,6 @@ func TestAMoveShowsOnlyItsOwnProgress(t *testing.T) {
 	require.Equal(t, apiv1.MoveState_MOVE_STATE_ARRIVED, got.GetState())
 	require.EqualValues(t, 4, got.GetRound())
 	require.Equal(t, []string{"b/2", "b/3"}, got.GetDestinationReplicas())
-}
-
-func TestLossesAreNeverUnderstated(t *testing.T) {
-	for _, c := range []struct {
-		gone      []cluster.Node
-		restarted cluster.Node
-		want      string
-	}{
-		{[]cluster.Node{"a/1"}, "", "fewer replicas"},
-		{[]cluster.Node{"a/2"}, "", "with every acknowledged write"},
-		{[]cluster.Node{"a/2"}, "a/1", "may lose acknowledged writes"},
-		{[]cluster.Node{"a/1"}, "a/2", "may lose acknowledged writes"},
-		{[]cluster.Node{"a/1", "a/2"}, "", "may lose acknowledged writes"},
-		{[]cluster.Node{"a/1", "a/2", "a/3"}, "", "every copy"},
-	} {
-		found := findings{}
-		found.addLoss(risks{}, ledger.NewState("a"), resident(), loss{gone: c.gone, present: func(m cluster.Member) bool { return m.Node != c.restarted }})
-		require.Len(t, found, 1)
-		require.Contains(t, found.sentences()[0], c.want, c)
-	}
 }
 
 func TestUsersCallDoesNotSearchAgainForTheDesktopThatItsTokenOpened(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 )
@@ -133,13 +134,13 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 	})
 	waits := s.waits(ctx, slices.Concat(left...))
 	for i, steps := range left {
-		found := findings{}
+		found := prose.Findings{}
 		for _, step := range steps {
 			if obstacle := cmp.Or(step.Obstacle, waits[step.Name]); obstacle != "" {
-				found.add(obstacle, step.Name)
+				found.Add(obstacle, step.Name)
 			}
 		}
-		drains[i].Obstacles = append(found.sentences(), drains[i].GetObstacles()...)
+		drains[i].Obstacles = append(found.Sentences(), drains[i].GetObstacles()...)
 		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
 			s.awaitCopies(ctx, node, drains[i])
 		}

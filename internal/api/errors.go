@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
@@ -84,6 +85,11 @@ func coded(err error) error {
 		return err
 	}
 	if errors.As(err, new(*image.MissingError)) {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if refusal, ok := errors.AsType[*recovery.RefusalError](err); ok && refusal.Unheard {
+		return connect.NewError(connect.CodeUnavailable, err)
+	} else if ok {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	if limit, ok := errors.AsType[*ledger.LimitError](err); ok {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -10,41 +11,12 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/parallel"
 )
 
 type result[T any] struct {
 	value T
 	err   error
-}
-
-// race returns the first result that is not UNAVAILABLE, or else the last. It tries each node
-// once the one before has failed or has had the hedge to itself, and returns once all tries have.
-func race[T any](ctx context.Context, nodes []cluster.Node, hedge time.Duration, try func(context.Context, cluster.Node) (T, error)) (T, error) {
-	var tries sync.WaitGroup
-	defer tries.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan result[T], len(nodes))
-	var last result[T]
-	for next, failed := 0, 0; failed < len(nodes); {
-		var hedged <-chan time.Time
-		if next < len(nodes) {
-			node := nodes[next]
-			tries.Go(func() {
-				value, err := try(ctx, node)
-				results <- result[T]{value, err}
-			})
-			next, hedged = next+1, time.After(hedge)
-		}
-		select {
-		case last = <-results:
-			if failed++; connect.CodeOf(last.err) != connect.CodeUnavailable {
-				return last.value, last.err
-			}
-		case <-hedged:
-		}
-	}
-	return last.value, last.err
 }
 
 // gather asks the sites, or about the names, at once, and returns their results in the same order.
@@ -95,4 +67,19 @@ func list[T any](ctx context.Context, s *server, sites []cluster.Site, here func
 		}
 		return there(ctx, site)
 	})
+}
+
+// race returns the first result that is not UNAVAILABLE, or else the last. It tries each node
+// once the one before has failed or has had the hedge to itself, and returns once all tries have.
+func race[T any](ctx context.Context, nodes []cluster.Node, hedge time.Duration, try func(context.Context, cluster.Node) (T, error)) (T, error) {
+	r, err := parallel.Race[cluster.Node, result[T]]{
+		Stagger: hedge, Discard: func(result[T]) {},
+		Try: func(ctx context.Context, node cluster.Node, _ func()) (r result[T], err error) {
+			if r.value, r.err = try(ctx, node); connect.CodeOf(r.err) == connect.CodeUnavailable {
+				err = r.err
+			}
+			return r, err
+		},
+	}.Run(ctx, nodes)
+	return r.value, cmp.Or(r.err, err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -121,21 +122,21 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 			}
 		}
 	}
-	found := findings{}
+	found := prose.Findings{}
 	s.Site.Read(func(state *ledger.State) {
 		for name, image := range state.Images {
 			layers := texts(image.Layers)
 			if !listed[strings.Join(layers, " ")] || slices.ContainsFunc(layers, func(layer string) bool { return !held[layer] }) {
-				found.add("no other site that answers has these images, so run 'driftdesk image push' and let them arrive before you remove this one", name)
+				found.Add("no other site that answers has these images, so run 'driftdesk image push' and let them arrive before you remove this one", name)
 			}
 		}
 		for _, d := range state.Desktops {
 			if d.Presence == ledger.Away && len(d.Replicas) > 0 && silent[d.Site] {
-				found.add(fmt.Sprintf("site %s does not answer, so the standbys here may be the last copies of", d.Site), d.Name)
+				found.Add(fmt.Sprintf("site %s does not answer, so the standbys here may be the last copies of", d.Site), d.Name)
 			}
 		}
 	})
-	drain.Cautions = append(drain.Cautions, found.sentences()...)
+	drain.Cautions = append(drain.Cautions, found.Sentences()...)
 }
 
 // thinlyHeld returns the images under another site's desktops that have one of the given layers on only one of its nodes.

@@ -1,9 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 // checkWithin is how long a site that has just been silent for answerWithin has to answer again, before the order is recorded.
@@ -44,7 +45,7 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil {
 		return nil, err
 	}
-	order, p := "declare-lost "+q.GetTarget(), &plan{answer.GetConsequences(), risksOf(answer.GetRisks())}
+	order, p := "declare-lost "+q.GetTarget(), &recovery.Plan{Consequences: answer.GetConsequences(), Risks: recovery.RisksOf(answer.GetRisks())}
 	if !q.GetConfirm() {
 		s.shown(ctx, order, p)
 	} else if err = s.errIfUnread(ctx, order, p, q.GetAcceptedRisks()); err == nil {
@@ -56,8 +57,8 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		return answer, err
 	}
 	known := s.sightingsAt(ctx, []cluster.Site{site}, nil)
-	if answer.Desktops = known.lostDesktops(); len(known.unreachable) > 0 {
-		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.unreachable)))
+	if answer.Desktops = convert(known.Lost(), describeLost); len(known.Unreachable) > 0 {
+		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
 	}
 	if q.GetConfirm() {
 		s.tellStandbys(ctx, known)
@@ -65,67 +66,41 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	return answer, nil
 }
 
+func declared(p recovery.Plan) *apiv1.DeclareLostResponse {
+	return &apiv1.DeclareLostResponse{Consequences: p.Consequences, Risks: p.Risks.List()}
+}
+
 func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, seen string) (*apiv1.DeclareLostResponse, error) {
 	r, err := parseRevision(seen)
 	if err != nil {
 		return nil, err
 	}
-	var health ledger.Health
-	var c ledger.Command = ledger.LoseNode{Node: node} // which frees an old ledger that the node holds back
-	var back error
-	var aside []string
-	found, stakes, left := findings{}, risks{}, 0
+	var p recovery.Plan
+	var c ledger.Command
+	var refusal error
 	err = s.read(func(state *ledger.State) {
 		look := s.Site.Agent.Look()
 		if r != nil {
 			look.Index = r.counts[string(state.Site)]
 		}
-		if health, back = state.Nodes[node].Health, state.ErrIfBack(node, look.Index); state.Guarded() {
-			c = ledger.LoseSilentNode{Node: node, Look: look}
-		}
-		for _, other := range s.Roster.Nodes(state.Site) {
-			if other != node && !state.LockedOut(other) {
-				left++
-			}
-		}
-		for _, d := range state.Desktops {
-			found.addLoss(stakes, state, d, loss{gone: []cluster.Node{node}, present: state.Live})
-		}
-		aside = asideOn(state, node)
-		for _, c := range state.Asides[node] {
-			stakes.add(riskAside, c.ID)
-		}
-		for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return slices.Contains(e.Nodes, node) }) {
-			found.add(neverErased(node), e.Name)
+		if p, refusal = recovery.PlanNodeLoss(state, s.Roster.Nodes(state.Site), node); node == s.self {
+			refusal = recovery.ErrUp(node)
+		} else if refusal == nil && len(p.Risks) > 0 {
+			c, refusal = recovery.LoseNode(state, node, look)
 		}
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case health == ledger.Up || node == s.self:
-		return nil, errorf(connect.CodeFailedPrecondition, "node %s is up; stop it before declaring it lost", node)
-	case health == ledger.Lost:
-		return &apiv1.DeclareLostResponse{Consequences: []string{fmt.Sprintf("none: %s has already been declared lost", node)}}, nil
-	case back != nil:
-		return nil, back
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, coded(err)
 	}
-	consequences := []string{fmt.Sprintf("%s can never join again under that name, and its disk counts as empty", node)}
-	if stakes.add(riskNode, node); left < cluster.MinNodes {
-		consequences = append(consequences, fmt.Sprintf("site %s is left with %d of the %d nodes that it needs to outlive another fault", node.Site(), left, cluster.MinNodes))
-	}
-	if confirm {
+	if confirm && c != nil {
 		err = s.applyNow(ctx, c, string(node))
 	}
-	return &apiv1.DeclareLostResponse{Consequences: slices.Concat(consequences, found.sentences(), aside), Risks: stakes.list()}, err
+	return declared(p), err
 }
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
 func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
-	answer := &apiv1.DeclareLostResponse{Consequences: []string{
-		fmt.Sprintf("no other site hears from %s again; switch it off first, since if it is only cut off it goes on running its desktops", lost),
-		fmt.Sprintf("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost),
-		"a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good",
-	}, Risks: []string{"site"}}
+	answer := declared(recovery.PlanSiteLoss(lost))
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
@@ -149,58 +124,30 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) 
 // loseSiteHere is one site's part. It refuses if it can reach the lost site.
 func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
 	var look ledger.Look
-	proof, proven := s.proveLoss(ctx, lost), false
-	waiting := ledger.NewState(s.self.Site()) // a copy of what the cutovers to that site need
+	var stranded *ledger.State
+	var done, proven bool
+	proof := s.proveLoss(ctx, lost)
 	err := s.read(func(state *ledger.State) {
-		look, waiting.LostSites = s.Site.Agent.Look(), maps.Clone(state.LostSites)
+		look, stranded, done = s.Site.Agent.Look(), recovery.Stranded(state, lost), state.LostSites[lost]
 		_, proven = state.LossProofs[lost]
-		for name, d := range state.Desktops {
-			if d.LeavingFor(lost) {
-				waiting.Desktops[name] = d
-			}
-		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	began, done := time.Now(), waiting.LostSites[lost]
+	began := time.Now()
 	if !done && s.answers(ctx, lost, confirm) {
 		return nil, errorf(connect.CodeFailedPrecondition, "site %s still answers %s; stop its nodes before declaring it lost", lost, s.self)
 	}
-	waiting.LostSites[lost] = true
-	known := s.sightingsOf(ctx, waiting, func(*ledger.Desktop) bool { return true })
-	found, stakes := findings{}, risks{}
-	for name, d := range waiting.Desktops {
-		switch seen := known.highest(name); {
-		case waiting.MovedOn(d, lost, seen):
-			found.add(either(seen.Deleted, "these have been erased at site "+string(seen.Site), fmt.Sprintf("these have moved on to site %s, and stay there", seen.Site)), name)
-			continue
-		case len(known.unreachable) > 0:
-			found.add(fmt.Sprintf("these may have moved on to %s, which did not answer, and stay paused until it does or is declared lost too", enumerate(known.unreachable)), name)
-			found.add(fmt.Sprintf("unless they have moved on, these then resume at %s from the moment of the pause, and lose whatever they did at %s", waiting.Site, lost), name)
-		default:
-			found.add(fmt.Sprintf("these resume at %s from the moment of the pause, and lose whatever they did at %s", waiting.Site, lost), name)
-		}
-		stakes.add(riskWrites, d.Spec.ID)
-	}
-	err = s.read(func(state *ledger.State) {
-		for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return slices.Contains(e.Sites, lost) }) {
-			found.add(neverErased(lost), e.Name)
-		}
-		for _, d := range state.Desktops {
-			if m := d.Pending(); m != nil && m.To == lost && waiting.Desktops[d.Name] == nil {
-				found.add(fmt.Sprintf("these stay at %s, and their moves fail", state.Site), d.Name)
-			}
-		}
-	})
-	switch {
+	var p recovery.Plan
+	known := s.sightingsOf(ctx, stranded, func(*ledger.Desktop) bool { return true })
+	switch err = s.read(func(state *ledger.State) { p = recovery.PlanStranded(state, stranded, lost, known) }); {
 	case err != nil || !confirm || done && (proven || proof == cluster.Proof{}):
 	case ctx.Err() != nil || time.Since(began) > checkWithin+2*answerWithin:
 		err = unavailable("node %s stood still for too long to act on the order", s.self)
 	default:
 		err = s.applyNow(ctx, ledger.LoseSilentSite{Site: lost, Look: look, Proof: proof}, string(lost))
 	}
-	return &apiv1.DeclareLostResponse{Consequences: found.sentences(), Risks: stakes.list()}, err
+	return declared(p), err
 }
 
 // proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.
@@ -218,8 +165,4 @@ func (s *server) answers(ctx context.Context, site cluster.Site, again bool) boo
 		within = checkWithin
 	}
 	return site == s.self.Site() || len(s.Roster.Nodes(site)) > 0 && gather(ctx, []cluster.Site{site}, within, s.statusOf)[0].err == nil
-}
-
-func neverErased[Place ~string](lost Place) string {
-	return fmt.Sprintf("these are deleted, and %s will never erase its copies, so wipe its disks", lost)
 }

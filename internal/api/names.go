@@ -3,19 +3,18 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 )
 
 const (
 	maxID     = 128
 	maxLayers = 64
-	maxNamed  = 8 // in one sentence
 )
 
 func checkName(kind, name string) error {
@@ -84,18 +83,6 @@ func parseLayers(names []string) ([]page.Hash, error) {
 	return layers, nil
 }
 
-// enumerate lists names for a sentence, and only counts those after the first few.
-func enumerate[Name ~string](names []Name) string {
-	words := texts(names[:min(len(names), maxNamed)])
-	if more := len(names) - len(words); more > 0 {
-		words = append(words, fmt.Sprintf("%d more", more))
-	}
-	if last := len(words) - 1; last > 0 {
-		return strings.Join(words[:last], ", ") + " and " + words[last]
-	}
-	return strings.Join(words, "")
-}
-
 func texts[T any](values []T) []string {
 	var all []string
 	for _, v := range values {
@@ -103,3 +90,5 @@ func texts[T any](values []T) []string {
 	}
 	return all
 }
+
+func enumerate[Name ~string](names []Name) string { return prose.Enumerate(names) }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -32,7 +33,7 @@ func describeOrder(c ledger.Command) ledger.Event {
 	case ledger.Create:
 		return event("desktop.create", "from image "+c.Spec.Image)
 	case ledger.SetPower:
-		return event(either(c.On, "desktop.start", "desktop.stop"), "")
+		return event(prose.Either(c.On, "desktop.start", "desktop.stop"), "")
 	case ledger.SetHardware:
 		return event("desktop.set", describeHardware(c))
 	case ledger.Wake:
@@ -46,7 +47,7 @@ func describeOrder(c ledger.Command) ledger.Event {
 	case ledger.SetUser:
 		return event("desktop.assign", "to "+cmp.Or(c.User, "nobody"))
 	case ledger.SetPin:
-		return event(either(c.Pinned, "desktop.pin", "desktop.unpin"), c.Reason)
+		return event(prose.Either(c.Pinned, "desktop.pin", "desktop.unpin"), c.Reason)
 	case ledger.SetCommute:
 		return event("commute.set", fmt.Sprintf("between %s and %s", c.Commute.Home, c.Commute.Work))
 	case ledger.RequestMove:
@@ -65,7 +66,7 @@ func describeOrder(c ledger.Command) ledger.Event {
 		if len(c.To) > 0 {
 			return event("drain.start", "to "+strings.Join(texts(c.To), ", "))
 		}
-		return event("drain.start", either(c.Removing, "to remove it", ""))
+		return event("drain.start", prose.Either(c.Removing, "to remove it", ""))
 	case ledger.SetUplink:
 		var settings []string
 		if c.Mbit != nil {
@@ -76,13 +77,13 @@ func describeOrder(c ledger.Command) ledger.Event {
 		}
 		return event("site.uplink", strings.Join(settings, " "))
 	case ledger.NameImage:
-		return event(either(c.Image.Pushed, "image.push", "image.name"), fmt.Sprintf("with top layer %.12s", c.Image.Layers[len(c.Image.Layers)-1]))
+		return event(prose.Either(c.Image.Pushed, "image.push", "image.name"), fmt.Sprintf("with top layer %.12s", c.Image.Layers[len(c.Image.Layers)-1]))
 	case ledger.ForgetImage:
 		return event("image.remove", "")
 	case ledger.Forfeit:
 		return event("site.recover", fmt.Sprintf("block %d of the disk is given up", c.Rot.Number))
 	case ledger.Recover:
-		return event(either(c.Recovery.Discard, "desktop.discard", "desktop.recover"), "lost with site "+string(c.Site))
+		return event(prose.Either(c.Recovery.Discard, "desktop.discard", "desktop.recover"), "lost with site "+string(c.Site))
 	case ledger.LoseSilentNode:
 		return event("node.lose", "")
 	case ledger.LoseSilentSite:
@@ -94,11 +95,4 @@ func describeOrder(c ledger.Command) ledger.Event {
 	}
 	words := camelWord.FindAllString(reflect.TypeOf(c).Name(), -1)
 	return event(strings.ToLower(cmp.Or(strings.Join(words[1:], "-"), "desktop")+"."+words[0]), "")
-}
-
-func either(b bool, yes, no string) string {
-	if b {
-		return yes
-	}
-	return no
 }

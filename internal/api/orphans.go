@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 // lostSites returns where desktops have been lost.
@@ -45,7 +48,7 @@ func (s *server) ListLostDesktops(ctx context.Context, q *apiv1.ListLostDesktops
 	}
 	if len(lost) > 0 {
 		known := s.sightingsAt(ctx, lost, nil)
-		answer.Desktops, answer.UnreachableSites = known.lostDesktops(), known.unreachable
+		answer.Desktops, answer.UnreachableSites = convert(known.Lost(), describeLost), texts(known.Unreachable)
 		s.noteLackedLayers(ctx, answer.GetDesktops())
 	}
 	return answer, nil
@@ -69,15 +72,11 @@ func (s *server) errIfRecoverable(ctx context.Context, name string) error {
 	}) {
 		return nil
 	}
-	known := s.sightingsAt(ctx, lost, []string{name})
-	switch d := known.lostDesktops(); {
-	case len(d) > 0 && len(d[0].GetStandbySites()) > 0:
-		return errorf(connect.CodeAlreadyExists, "the name is taken: desktop %s was lost with site %s, and has a standby at %s: see 'driftdesk desktop recover %[1]s'",
-			name, d[0].GetSite(), enumerate(d[0].GetStandbySites()))
-	case len(d) > 0 && len(known.unreachable) > 0:
-		return unavailable("desktop %s was lost with site %s, and %s, which did not answer, may have its last copy", name, d[0].GetSite(), enumerate(known.unreachable))
+	err = s.sightingsAt(ctx, lost, []string{name}).ErrIfRecoverable()
+	if refusal, ok := errors.AsType[*recovery.RefusalError](err); ok && !refusal.Unheard {
+		return connect.NewError(connect.CodeAlreadyExists, err)
 	}
-	return nil
+	return coded(err)
 }
 
 // RecoverDesktop goes to a node that has the checkpoint, and to the next that has the same if that one's is unsound or it is away.
@@ -147,7 +146,7 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 		var adopt ledger.Adopt
 		var guarded bool
 		s.Site.Do(func() {
-			adopt, guarded = s.Site.Agent.Copies().Adoption(sightingOf(lost)), s.Site.Agent.State().Guarded()
+			adopt, guarded = s.Site.Agent.Copies().Adoption(lostOf(lost).Sighting()), s.Site.Agent.State().Guarded()
 		})
 		if !guarded { // such a ledger would forget a deletion
 			return ledger.Recover{}, fmt.Errorf("to recover desktop %s %w", lost.GetName(), ledger.ErrTooNew)
@@ -175,30 +174,13 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 
 func (s *server) discard(ctx context.Context, lost *apiv1.LostDesktop) error {
 	d, err := s.decide(ctx, lost, true, func() (ledger.Recover, error) {
-		return ledger.Recover{Sighting: sightingOf(lost), Recovery: ledger.Recovery{Discard: true}}, s.errIfAside(ctx, lost)
+		known := s.sightingsAt(ctx, s.lostSites(), []string{lost.GetName()})
+		return ledger.Recover{Sighting: lostOf(lost).Sighting(), Recovery: ledger.Recovery{Discard: true}}, known.ErrIfAside(lost.GetName(), lost.GetId())
 	})
 	if err == nil && d.Presence != ledger.Deleted {
 		err = errDecided(d.Name)
 	}
 	return err
-}
-
-// errIfAside refuses to discard a desktop while that could erase a copy which has been set aside.
-func (s *server) errIfAside(ctx context.Context, lost *apiv1.LostDesktop) error {
-	known := s.sightingsAt(ctx, s.lostSites(), []string{lost.GetName()})
-	if len(known.unreachable) > 0 {
-		return unavailable("%s, which did not answer, may have a later copy of desktop %s", enumerate(known.unreachable), lost.GetName())
-	}
-	for _, d := range known.lostDesktops() {
-		if nodes := d.GetAsideNodes(); len(nodes) > 0 && d.GetId() == lost.GetId() {
-			return errorf(connect.CodeFailedPrecondition, "a copy of the disk of %s, which may be its latest, is set aside on %s: "+
-				"save it with 'driftdesk node export', and remove those folders or move them out of the data folder", d.GetName(), enumerate(nodes))
-		}
-		if nodes := d.GetAbsentNodes(); len(nodes) > 0 && d.GetId() == lost.GetId() {
-			return errorf(connect.CodeFailedPrecondition, "the latest disk of %s may be on %s, which is not up: start that, or see 'driftdesk site declare-lost'", d.GetName(), enumerate(nodes))
-		}
-	}
-	return nil
 }
 
 func errDecided(name string) error {
@@ -213,7 +195,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 		return nil, err
 	}
 	if d = s.Site.Record(name); d.Recovery != nil && d.Recovery.Discard != discard {
-		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, either(discard, "recovered", "discarded"))
+		return nil, errorf(connect.CodeFailedPrecondition, "desktop %s is already being %s", name, prose.Either(discard, "recovered", "discarded"))
 	} else if d.Recovery == nil && d.Presence == ledger.Away {
 		c, err := prepare()
 		c.Recovery.KeepFor = s.KeepDeleted
@@ -233,7 +215,7 @@ func (s *server) decide(ctx context.Context, lost *apiv1.LostDesktop, discard bo
 	err := s.until(ctx, name, func() (bool, error) {
 		if d = s.Site.Record(name); d.Recovery != nil && time.Since(began) > settleWithin {
 			return false, passing(fmt.Errorf("desktop %s will be %s once its name's registrar agrees, for which every site must have heard of the loss: see 'driftdesk status'",
-				name, either(discard, "discarded", "recovered")))
+				name, prose.Either(discard, "discarded", "recovered")))
 		}
 		return d.Recovery == nil && (len(d.Tell) == 0 || time.Since(began) > eraseWithin), nil
 	})

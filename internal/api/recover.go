@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -28,6 +29,13 @@ const (
 	siteRecovery = "site recover"
 	siteVouching = "site recover --not-restored"
 )
+
+// An acceptance is the plan that an order to recover the site is bound to.
+type acceptance struct {
+	recovery.Plan
+	known  recovery.Sightings // of the desktops of a ledger that is to be restarted
+	review uint64             // the round of the one that was under way
+}
 
 // RecoverSite first gives the ledger a quorum again, if it has none, and then frees the failovers that are stuck, and the disks that wait for a rotten block.
 // It gives up nothing but what the plan that it is bound to did (X5).
@@ -43,8 +51,8 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 		if err != nil {
 			return nil, err
 		}
-		s.shown(ctx, siteRecovery, &p.plan)
-		return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.shown()}, nil
+		s.shown(ctx, siteRecovery, &p.Plan)
+		return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, nil
 	}
 	seen, err := parseRevision(q.GetSeen())
 	if seen == nil && err == nil {
@@ -56,12 +64,12 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 	ticket := seen.counts[string(s.self)]
 	accepted, ok := s.accepted.get(ticket)
 	if !ok {
-		accepted = new(recovery)
+		accepted = new(acceptance)
 	}
 	if q.GetNotRestored() {
 		return s.vouch(ctx, accepted, q.GetAcceptedRisks())
 	}
-	if err := s.errIfUnread(ctx, siteRecovery, &accepted.plan, q.GetAcceptedRisks()); err != nil {
+	if err := s.errIfUnread(ctx, siteRecovery, &accepted.Plan, q.GetAcceptedRisks()); err != nil {
 		return nil, err
 	}
 	consequences, err := s.recoverSite(ctx, accepted)
@@ -73,37 +81,24 @@ func (s *server) RecoverSite(ctx context.Context, q *apiv1.RecoverSiteRequest) (
 }
 
 // vouch ends the wait for a review's answers (N5), if that is the review which was under way when the order was bound. With no plan it only says what it would do.
-func (s *server) vouch(ctx context.Context, accepted *recovery, read []string) (*apiv1.RecoverSiteResponse, error) {
-	p := &plan{risks: risks{}}
+func (s *server) vouch(ctx context.Context, accepted *acceptance, read []string) (*apiv1.RecoverSiteResponse, error) {
+	var p recovery.Plan
 	var waits bool
-	var review ledger.Review
-	err := s.read(func(state *ledger.State) {
-		if waits, review = state.Unconfirmed(), state.Directory.Review; !waits {
-			p.say("none: the site waits for no other to confirm its ledger")
-			return
-		}
-		p.risks.add("review", review.Round)
-		silent := enumerate(state.Directory.Awaited)
-		p.say("desktops may leave the site, and names are granted, though %s has not answered since the site restarted", silent)
-		p.say("if the site's disks were restored from a backup after all, a desktop that had since moved to %s may come to run twice for good", silent)
-	})
-	switch {
+	var refusal error
+	err := s.read(func(state *ledger.State) { p, waits, refusal = recovery.PlanVouch(state) })
+	switch err = cmp.Or(err, refusal); {
 	case err != nil:
-	case waits && review.Old:
-		err = errorf(connect.CodeFailedPrecondition, "the ledger of site %s is known to have lost changes, so every other site must answer it or be declared lost", s.self.Site())
-	case waits && review.Copied:
-		err = errorf(connect.CodeFailedPrecondition, "site %s has restarted on copies of its disks' files, as after a restore, so every other site must answer it or be declared lost", s.self.Site())
 	case accepted == nil:
-		s.shown(ctx, siteVouching, p)
+		s.shown(ctx, siteVouching, &p)
 	default:
-		if err = s.errIfUnread(ctx, siteVouching, p, read); err == nil && waits {
+		if err = s.errIfUnread(ctx, siteVouching, &p, read); err == nil && waits {
 			err = s.applyNow(ctx, ledger.Vouch{Round: accepted.review}, string(s.self.Site()))
 		}
 		if err == nil {
 			s.carriedOut(ctx, siteVouching)
 		}
 	}
-	return &apiv1.RecoverSiteResponse{Consequences: p.consequences, Risks: p.risks.shown()}, err
+	return &apiv1.RecoverSiteResponse{Consequences: p.Consequences, Risks: p.Risks.Shown()}, err
 }
 
 func (s *server) errRecovering() error {
@@ -137,12 +132,12 @@ func (s *server) acceptRecovery(ctx context.Context) (*revision, error) {
 }
 
 // surveySite returns a plan to restart the ledger, or nil if that has a quorum. It calls act, on the loop, while the plan holds.
-func (s *server) surveySite(ctx context.Context, act func(*site.Recovery) error) (*site.Recovery, error) {
+func (s *server) surveySite(ctx context.Context, act func(*recovery.Survey) error) (*recovery.Survey, error) {
 	if s.current() == nil {
 		return nil, nil //nolint:nilnil // as documented
 	}
-	restart, err := loop.Await(ctx, s.Site.Real, func(done func(*site.Recovery, error)) {
-		s.Site.Agent.Survey(func(r *site.Recovery, err error) {
+	restart, err := loop.Await(ctx, s.Site.Real, func(done func(*recovery.Survey, error)) {
+		s.Site.Agent.Survey(func(r *recovery.Survey, err error) {
 			if err = cmp.Or(err, context.Cause(ctx)); r != nil && err == nil {
 				err = act(r)
 			}
@@ -156,29 +151,35 @@ func (s *server) surveySite(ctx context.Context, act func(*site.Recovery) error)
 }
 
 // planRecovery changes nothing.
-func (s *server) planRecovery(ctx context.Context) (*recovery, error) {
-	restart, err := s.surveySite(ctx, func(*site.Recovery) error { return nil })
+func (s *server) planRecovery(ctx context.Context) (*acceptance, error) {
+	restart, err := s.surveySite(ctx, func(*recovery.Survey) error { return nil })
 	if err != nil {
 		return nil, err
 	} else if restart == nil {
-		p, err := s.planRepairs()
-		stuck := ledger.NewState(s.self.Site())
-		for _, r := range p.repairs {
-			if r.desktop.Recovering() && !r.diskless {
-				stuck.Desktops[r.desktop.Name] = r.desktop
-			}
+		p, review, err := s.planRepairs()
+		if err != nil {
+			return nil, err
 		}
-		p.sayCheckpoints(s.sightingsOf(ctx, stuck, func(*ledger.Desktop) bool { return true }), slices.Collect(maps.Values(stuck.Desktops)))
-		return p, err
+		thin := p.Thin()
+		p.SayCheckpoints(s.sightingsOf(ctx, thin, func(*ledger.Desktop) bool { return true }), slices.Collect(maps.Values(thin.Desktops)))
+		return &acceptance{Plan: p.Plan, review: review}, nil
 	}
 	if err := s.errIfListening(ctx, restart); err != nil {
 		return nil, err
 	}
-	return planRestart(restart, s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident }), s.Roster.Removed), nil
+	known := s.sightingsOf(ctx, restart.State, func(d *ledger.Desktop) bool { return d.Presence == ledger.Resident })
+	return &acceptance{Plan: recovery.PlanRestart(restart, known, s.Roster.Removed), known: known}, nil
+}
+
+func (s *server) planRepairs() (p *recovery.Repairs, review uint64, err error) {
+	err = s.read(func(state *ledger.State) {
+		p, review = recovery.PlanRepairs(state, s.Site.Agent.Look(), s.Site.Agent.Unsettled), state.Directory.Review.Round
+	})
+	return p, review, err
 }
 
 // errIfListening refuses to lock out a node whose daemon is there, and only slow.
-func (s *server) errIfListening(ctx context.Context, r *site.Recovery) error {
+func (s *server) errIfListening(ctx context.Context, r *recovery.Survey) error {
 	if !r.LockOut {
 		return nil
 	}
@@ -190,17 +191,17 @@ func (s *server) errIfListening(ctx context.Context, r *site.Recovery) error {
 	return nil
 }
 
-func (s *server) recoverSite(ctx context.Context, accepted *recovery) (consequences []string, err error) {
+func (s *server) recoverSite(ctx context.Context, accepted *acceptance) (consequences []string, err error) {
 	expires := time.Now().Add(acceptedFor)
-	restart, err := s.surveySite(ctx, func(r *site.Recovery) error {
-		p := planRestart(r, accepted.known, s.Roster.Removed)
-		if err := p.errIfWorse(accepted.risks); err != nil {
+	restart, err := s.surveySite(ctx, func(r *recovery.Survey) error {
+		p := recovery.PlanRestart(r, accepted.known, s.Roster.Removed)
+		if err := errIfWorse(&p, accepted.Risks); err != nil {
 			return err
 		} else if time.Now().After(expires) {
 			return unavailable("node %s stood still for too long to act on the order", s.self)
 		}
 		s.Log.Warn("an operator is forcing the ledger", "operator", callerOf(ctx).Name, "silent", r.Silent, "locked_out", r.LockOut)
-		consequences, r.Elsewhere = p.consequences, p.left
+		consequences = p.Consequences
 		s.Site.Agent.Recover(r)
 		return nil
 	})
@@ -211,18 +212,18 @@ func (s *server) recoverSite(ctx context.Context, accepted *recovery) (consequen
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.planRepairs()
+	p, _, err := s.planRepairs()
 	if err != nil {
 		return nil, err
 	}
 	if restart == nil {
-		if err := p.errIfWorse(accepted.risks); err != nil {
+		if err := errIfWorse(&p.Plan, accepted.Risks); err != nil {
 			return nil, err
 		}
 	}
-	repaired, err := s.repair(ctx, p, accepted.risks)
+	repaired, err := s.repair(ctx, p, accepted.Risks)
 	if restart == nil {
-		return p.consequences, err
+		return p.Consequences, err
 	} else if err != nil {
 		return nil, errorf(connect.CodeAborted, "the ledger goes on, but its failovers were not freed, so run the command again: %s", client.Message(err))
 	}
@@ -230,7 +231,7 @@ func (s *server) recoverSite(ctx context.Context, accepted *recovery) (consequen
 }
 
 // awaitRestart returns once the survivors have joined the forced ledger, and the failovers that this starts have had time to end.
-func (s *server) awaitRestart(ctx context.Context, r *site.Recovery) error {
+func (s *server) awaitRestart(ctx context.Context, r *recovery.Survey) error {
 	for began := time.Now(); ; {
 		joined := true
 		err := s.read(func(state *ledger.State) {
@@ -241,7 +242,7 @@ func (s *server) awaitRestart(ctx context.Context, r *site.Recovery) error {
 		late := time.Since(began) > restartWithin
 		switch {
 		case err == nil && (joined || late):
-			return pause(ctx, stuckAfter+time.Second, nil)
+			return pause(ctx, recovery.StuckAfter+time.Second, nil)
 		case late:
 			return errorf(connect.CodeAborted, "the ledger was forced, but has no quorum after %v; see 'driftdesk status'", restartWithin)
 		}
@@ -252,28 +253,17 @@ func (s *server) awaitRestart(ctx context.Context, r *site.Recovery) error {
 }
 
 // repair carries out those of the repairs whose risks have been accepted, and says what it did and what it left.
-func (s *server) repair(ctx context.Context, p *recovery, accepted risks) ([]string, error) {
-	said, permit := findings{}, ledger.Permit{Leaves: map[string]ledger.Leave{}, Look: p.look}
-	for _, r := range p.repairs {
-		switch d := r.desktop; {
-		case !r.risks.within(accepted):
-			said.add("these are stuck for a reason that the plan did not name, so run the command again", d.Name)
-			continue
-		case r.diskless:
-			if err := s.applyTo(ctx, d, ledger.Disown{Name: d.Name, Epoch: d.Epoch}); err != nil {
-				return nil, err
-			}
-		case d.Recovering():
-			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Epoch, Without: r.without}
-		default:
-			if err := s.applyTo(ctx, d, ledger.Forfeit{Name: d.Name, Rot: d.Rot}); err != nil {
-				return nil, err
-			}
+func (s *server) repair(ctx context.Context, p *recovery.Repairs, accepted recovery.Risks) (_ []string, err error) {
+	steps, said := p.Steps(accepted)
+	for _, step := range steps {
+		if step.Desktop != nil {
+			err = s.applyTo(ctx, step.Desktop, step.Command)
+		} else {
+			err = s.applyNow(ctx, step.Command, string(s.self.Site()))
 		}
-		said.add(r.statement, r.desktop.Name)
+		if err != nil {
+			return nil, err
+		}
 	}
-	if len(permit.Leaves) == 0 {
-		return said.sentences(), nil
-	}
-	return said.sentences(), s.applyNow(ctx, permit, string(s.self.Site()))
+	return said, nil
 }

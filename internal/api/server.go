@@ -24,6 +24,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
@@ -107,8 +108,8 @@ type server struct {
 	peers      *client.Transport
 	crowd      *crowd
 	recovering sync.Mutex // held by the call that is surveying the site
-	readings   memo[reading, risks]
-	accepted   memo[uint64, *recovery] // by the count in their revisions
+	readings   memo[reading, recovery.Risks]
+	accepted   memo[uint64, *acceptance] // by the count in their revisions
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.

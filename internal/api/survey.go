@@ -12,11 +12,10 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
-
-// stuckAfter outlasts the settling of an attempt, and the reading of a failover's replicas.
-const stuckAfter = 3 * time.Second
 
 // rebootsWithin is for how long a site counts a desktop as rebooted.
 const rebootsWithin = 24 * time.Hour
@@ -74,42 +73,42 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 	}
 	status.Alarms = append(status.Alarms, owedAlarms(state)...)
-	if waited := agent.Directory().SyncingNames() > stuckAfter; waited && agent.Directory().ReviewAwaitsNode() {
+	if waited := agent.Directory().SyncingNames() > recovery.StuckAfter; waited && agent.Directory().ReviewAwaitsNode() {
 		alarm("new desktops' names and moves must wait until this site has compared its ledger with the others', which it does once it has a second node: add one with 'driftdesk invite'")
 	} else if waited && state.Unconfirmed() {
 		alarm("since the whole site has restarted, moves away from it and some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return%s", enumerate(state.Directory.Awaited),
-			either(state.Directory.Review.Old || state.Directory.Review.Copied, "", fmt.Sprintf(", or 'driftdesk site recover %s --not-restored' if no backup was put back here", state.Site)))
+			prose.Either(state.Directory.Review.Old || state.Directory.Review.Copied, "", fmt.Sprintf(", or 'driftdesk site recover %s --not-restored' if no backup was put back here", state.Site)))
 	} else if waited && (!state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded) {
 		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
 	}
 	surveyOrders(state, status)
-	troubles := findings{}
+	troubles := prose.Findings{}
 	for _, d := range state.Desktops {
-		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > stuckAfter {
-			troubles.add(trouble, d.Name)
+		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > recovery.StuckAfter {
+			troubles.Add(trouble, d.Name)
 		}
 		if state.Orphaned(d) {
-			troubles.add(orphanAwaits(state, d), d.Name)
+			troubles.Add(orphanAwaits(state, d), d.Name)
 		}
 		if time.Since(d.Doubted) < rebootsWithin { // also if it has left since
-			troubles.add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
+			troubles.Add("two replicas were damaged, lost or restarted at once within the last day, so these may lack acknowledged writes", d.Name)
 		}
 		if d.Presence != ledger.Resident {
 			continue
 		}
 		for _, twin := range d.Twins {
 			if twin.Site == d.Contested {
-				troubles.add(fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
+				troubles.Add(fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
 					"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", twin.Site), d.Name)
-			} else if agent.Unsettled(d.Name) > stuckAfter {
-				troubles.add(fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
+			} else if agent.Unsettled(d.Name) > recovery.StuckAfter {
+				troubles.Add(fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
 					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
 			}
 		}
-		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > stuckAfter {
-			troubles.add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
+		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
+			troubles.Add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' works at once)", d.Name)
 		}
 		if d.InUse() {
@@ -122,47 +121,47 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			status.RebootedDesktops++
 		}
 		if d.InUse() && d.MismatchedSince(time.Now().Add(-rebootsWithin)) {
-			troubles.add("a move of the last day brought memory that was not the source's, so "+
-				either(state.Version >= ledger.Version4, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since"), d.Name)
+			troubles.Add("a move of the last day brought memory that was not the source's, so "+
+				prose.Either(state.Version >= ledger.Version4, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since"), d.Name)
 		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
 		}
 		if d.Rotten() {
-			troubles.add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", rotAdvice(state, d, silent)), d.Name)
+			troubles.Add(fmt.Sprintf("a block of the disk has rotted, no node that answers has a good copy, and writes may wait (%s)", rotAdvice(state, d, silent)), d.Name)
 		}
 		if cause := d.HeldUp(); cause != "" {
-			troubles.add("disk requests wait for "+cause, d.Name)
+			troubles.Add("disk requests wait for "+cause, d.Name)
 		}
 		if why := d.GuestTrouble(); why != "" {
-			troubles.add(fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
+			troubles.Add(fmt.Sprintf("a desktop does not run because %s (if that lasts, reboot it with 'driftdesk desktop stop --force' and 'start')", why), d.Name)
 		}
 		if d.Crowded && d.Heir == "" {
 			lacked := "the memory"
 			if !state.CanRun(d.Host.Node, d.Spec) {
 				lacked += " and an emulator that starts"
 			}
-			troubles.add("a failover waits for a node that has "+lacked, d.Name)
+			troubles.Add("a failover waits for a node that has "+lacked, d.Name)
 		}
 		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
-			troubles.add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Nodes[d.Heir].Unable[d.Spec.Guest]), d.Name)
+			troubles.Add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Nodes[d.Heir].Unable[d.Spec.Guest]), d.Name)
 		}
 		if state.Degraded(d) {
 			if d.InUse() { // as for Desktops, of which these are a part
 				status.DegradedDesktops++
 			}
-			troubles.add("fewer than three current replicas", d.Name)
+			troubles.Add("fewer than three current replicas", d.Name)
 		}
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > overdueAfter }) {
-		troubles.add(fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
+		troubles.Add(fmt.Sprintf("deleted desktops' copies wait to be erased on %s", enumerate(append(texts(e.Nodes), texts(e.Sites)...))), e.Name)
 	}
 	for _, e := range state.ErasuresOf(func(e ledger.Erasure) bool { return time.Since(e.Since) > eraseWithin }) {
 		if unheard := state.Unheard(e.Name, e.ID); len(unheard) > 0 {
-			troubles.add("no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
+			troubles.Add("no other site has confirmed the deletion of these, so losing this site would let them be recovered", e.Name)
 		}
 	}
-	status.Alarms = append(status.Alarms, troubles.sentences()...)
+	status.Alarms = append(status.Alarms, troubles.Sentences()...)
 }
 
 func rebootedLately(d *ledger.Desktop) bool {
@@ -232,7 +231,7 @@ func remedy(state *ledger.State, node cluster.Node) string {
 func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	switch a := d.Attempt; {
 	case a.Inbound():
-		if away := silentAmong(state, a.Replicas); len(away) > 0 {
+		if away := recovery.SilentAmong(state, a.Replicas); len(away) > 0 {
 			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))
 		}
 		return "a cutover waits for the word of its replicas"
@@ -255,9 +254,9 @@ func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	}
 	cause := "no replicas that can be read are sure to hold every acknowledged write"
 	advice := fmt.Sprintf("to boot from the best disk that is left, run 'driftdesk site recover %s'", state.Site)
-	if away := silentAmong(state, d.Replicas); len(away) > 0 {
+	if away := recovery.SilentAmong(state, d.Replicas); len(away) > 0 {
 		if state.Diskless(d, away...) {
-			advice = withoutAnyDisk(state)
+			advice = recovery.WithoutAnyDisk(state)
 		}
 		cause, advice = "it needs the disk of "+enumerate(away), silent.advice(away, advice)
 	}
@@ -277,7 +276,7 @@ func beforeDisowning(state *ledger.State) string {
 
 func orphanAwaits(state *ledger.State, d *ledger.Desktop) string {
 	if d.Recovery != nil {
-		return fmt.Sprintf("lost desktops are %s as soon as site %s agrees, which takes an answer from every site", either(d.Recovery.Discard, "discarded", "recovered"), state.Registrar(d.Name))
+		return fmt.Sprintf("lost desktops are %s as soon as site %s agrees, which takes an answer from every site", prose.Either(d.Recovery.Discard, "discarded", "recovered"), state.Registrar(d.Name))
 	}
 	return "desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'"
 }
@@ -290,15 +289,8 @@ func rotAdvice(state *ledger.State, d *ledger.Desktop, silent silence) string {
 		return "it has been given up, and is replaced once its host can write to a second replica"
 	}
 	advice := fmt.Sprintf("to give that block up, run 'driftdesk site recover %s'", state.Site)
-	if away := silentAmong(state, d.Replicas); len(away) > 0 {
+	if away := recovery.SilentAmong(state, d.Replicas); len(away) > 0 {
 		return silent.advice(away, advice)
 	}
 	return advice
-}
-
-// silentAmong returns the members' nodes that are not up and may yet be, sorted.
-func silentAmong(state *ledger.State, members []cluster.Member) []cluster.Node {
-	nodes := ledger.NodesOf(members)
-	slices.Sort(nodes)
-	return slices.DeleteFunc(nodes, func(n cluster.Node) bool { return state.Nodes[n].Health == ledger.Up || state.LockedOut(n) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -30,7 +31,7 @@ func (v view) trouble() string {
 	case v.GuestTrouble() != "":
 		return v.GuestTrouble()
 	case v.Attempt != nil: // every move holds its desktop for a moment
-		return either(v.inDoubt, "its site has not heard how its cutover to "+string(v.Attempt.To)+" has ended", "")
+		return prose.Either(v.inDoubt, "its site has not heard how its cutover to "+string(v.Attempt.To)+" has ended", "")
 	case v.hosting.Machine == nil:
 		return "it has no process just now"
 	case v.hosting.Machine.Paused():

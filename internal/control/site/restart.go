@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
 
 const (
@@ -27,12 +28,12 @@ type survey struct {
 	present map[cluster.Member]bool
 	stepped clock.Time
 	steps   int
-	done    func(*Recovery, error)
+	done    func(*recovery.Survey, error)
 }
 
 // Survey asks the site's other nodes for their ledgers, and calls done with a plan to go on with those that have just answered (X5).
 // The plan is nil if this node has a quorum. It holds only until done returns, which may pass it to Recover.
-func (a *Agent) Survey(done func(*Recovery, error)) {
+func (a *Agent) Survey(done func(*recovery.Survey, error)) {
 	if a.survey != nil {
 		done(nil, fmt.Errorf("the survey of site %s was %w", a.site(), ledger.ErrStale))
 		return
@@ -61,19 +62,7 @@ func (s *survey) step() {
 	s.agent.member.EndSurvey()
 }
 
-// A Recovery is a plan to go on with the nodes that have answered a survey.
-type Recovery struct {
-	ledger.Restart
-	Survivors []cluster.Node
-
-	// Present holds the survivors in their present incarnations, which State may not know of yet.
-	Present map[cluster.Member]bool
-
-	// State is the newest ledger among the survivors. It is the plan's own copy.
-	State *ledger.State
-}
-
-func (s *survey) plan() (*Recovery, error) {
+func (s *survey) plan() (*recovery.Survey, error) {
 	survivors, silentVoters, voters := s.agent.member.Survivors()
 	switch holder := s.agent.member.Leaseholder(); {
 	case s.agent.Current():
@@ -90,7 +79,7 @@ func (s *survey) plan() (*Recovery, error) {
 	silent := slices.DeleteFunc(s.agent.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
 		return slices.Contains(survivors, n) || scratch.LockedOut(n)
 	})
-	return &Recovery{ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, survivors, s.present, scratch.State}, nil
+	return &recovery.Survey{Restart: ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, Survivors: survivors, Present: s.present, State: scratch.State}, nil
 }
 
 // scratch returns an empty ledger that follows no log.
@@ -99,7 +88,7 @@ func (a *Agent) scratch() *ledger.Ledger {
 }
 
 // Recover carries out a plan. The site has a quorum again after an election.
-func (a *Agent) Recover(r *Recovery) {
+func (a *Agent) Recover(r *recovery.Survey) {
 	r.State.Restart(r.Restart, a.cfg.Loop.Wall())
 	r.State.Rewind(r.Restart, a.cfg.Loop.Wall())
 	a.member.Force(r.State.Snapshot()())

@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // calamity is a round that only an operator can end. The operator's orders come late and more than once, while
@@ -111,39 +110,6 @@ func others(nodes []*node, but ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(but, n) })
 }
 
-// recoverWithout does once, through any node of their site, as an operator who has accepted a plan that goes on without the missing nodes.
-// Only the plan for more than one may lock them out, and lose writes.
-func (w *world) recoverWithout(missing ...*node) {
-	n := pick(w, others(w.site(missing[0].site), missing...)...)
-	if !n.awake() {
-		return
-	}
-	var silent []cluster.Node
-	for _, m := range missing {
-		silent = append(silent, m.name)
-	}
-	agent := n.daemon.agent
-	n.daemon.post(func() {
-		agent.Survey(func(plan *site.Recovery, _ error) {
-			if plan != nil && plan.LockOut == (len(missing) > 1) && slices.Equal(plan.Silent, silent) {
-				agent.Recover(plan)
-			}
-			if !agent.Current() {
-				return
-			}
-			permit := ledger.Permit{Leaves: map[string]ledger.Leave{}, Look: agent.Look()}
-			for name, rec := range agent.State().Desktops {
-				if rec.Recovering() {
-					permit.Leaves[name] = ledger.Leave{Epoch: rec.Epoch, Without: silent}
-				}
-			}
-			if len(permit.Leaves) > 0 {
-				w.late(n, permit)
-			}
-		})
-	})
-}
-
 // losePower cuts a site's power. One machine stays off for any time, and a site that can spare it may declare it lost. No write may be lost.
 func (w *world) losePower(at cluster.Site) {
 	missing := pick(w, w.site(at)...)
@@ -191,7 +157,7 @@ func (w *world) loseMajority(at cluster.Site) {
 	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !nodes[0].daemon.agent.Votes(n.name) })
 	gone := others(voters, pick(w, voters...))[:2]
 	for _, d := range w.desktops {
-		d.atRisk = d.exists() && d.record.WritableBy([]cluster.Node{gone[0].name, gone[1].name})
+		d.exposed = d.exists() && d.record.WritableBy([]cluster.Node{gone[0].name, gone[1].name})
 	}
 	w.writeOffNodes(gone...)
 	w.meanwhile(10*time.Second, w.present(), func() { w.recoverWithout(gone...) })

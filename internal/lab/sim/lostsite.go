@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
+
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -87,19 +89,18 @@ func (d *desktop) checkpointHolders() []*node {
 	})
 }
 
-// sighted returns the latest that any site knows of the desktop, and the sites that have a standby of it.
+// sighted returns the desktop as the list of lost ones has it, and the sites that have a standby of it.
+// The list leaves out any word that it has moved on, as does one that an operator read too early.
 func (d *desktop) sighted() (latest ledger.Sighting, standbys []cluster.Site) {
-	for _, n := range d.w.present() {
-		if !n.serving() {
-			continue
-		}
-		rec := n.daemon.agent.State().Desktop(d.name)
-		if rec.Spec.ID == d.id && rec.Site == d.w.loss.site && rec.Epoch > latest.Epoch {
-			latest = rec.Sighting()
-		}
-		if rec.Spec.ID == d.id && rec.Presence == ledger.Away && len(rec.Replicas) > 0 && !slices.Contains(standbys, n.site) {
-			standbys = append(standbys, n.site)
-		}
+	known := d.w.sightings([]cluster.Site{d.w.loss.site}, d.name)
+	reports := slices.DeleteFunc(known.ByName[d.name], func(r plans.Report) bool { return r.ID != d.id })
+	for _, r := range reports {
+		standbys = append(standbys, r.Standbys...)
+	}
+	known.ByName = nil
+	known.Add(slices.DeleteFunc(reports, func(r plans.Report) bool { return r.Site != d.w.loss.site })...)
+	if lost := known.Lost(); len(lost) > 0 {
+		latest = lost[0].Sighting()
 	}
 	return latest, standbys
 }

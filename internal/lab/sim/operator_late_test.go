@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -64,7 +66,7 @@ func TestAForcedLedgerReplacesNoEntriesOfNodesThatItDidNotKnow(t *testing.T) {
 		s.run(2 * s.failoverAfter)
 		stale.trouble.declaredLost, stale.trouble.forked = true, true
 		agent := stale.daemon.agent
-		agent.Survey(func(plan *site.Recovery, err error) {
+		agent.Survey(func(plan *plans.Survey, err error) {
 			require.NoError(s, err)
 			plan.Silent = []cluster.Node{"a/1", "a/2"}
 			agent.Recover(plan)
@@ -120,7 +122,7 @@ func TestASurveyThatStoodStillBeginsAgain(t *testing.T) {
 		down := []*fault{s.node("a/2").crashDaemon(), s.node("a/3").crashDaemon()}
 		s.run(soon)
 		ended := false
-		s.node("a/1").daemon.agent.Survey(func(plan *site.Recovery, _ error) {
+		s.node("a/1").daemon.agent.Survey(func(plan *plans.Survey, _ error) {
 			require.Nil(s, plan, "nodes that are up would be locked out")
 			ended = true
 		})

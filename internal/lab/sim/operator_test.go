@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/site"
 )
 
 // writeOff crashes nodes for good, as far as the checks go.
@@ -104,7 +105,7 @@ func TestAttemptWhoseReplicasAreAllLostIsSettled(t *testing.T) {
 func (s stage) recoverAt(name cluster.Node) {
 	agent := s.node(name).daemon.agent
 	done := false
-	agent.Survey(func(plan *site.Recovery, err error) {
+	agent.Survey(func(plan *plans.Survey, err error) {
 		require.NoError(s, err)
 		require.NotNil(s, plan)
 		agent.Recover(plan)

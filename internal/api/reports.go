@@ -1,0 +1,55 @@
+package api
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/recovery"
+)
+
+// What sites report of lost desktops, between its form in the API and that of package recovery.
+
+func describeReport(r recovery.Report) *apiv1.Sighting {
+	return &apiv1.Sighting{Desktop: describeLost(r.Lost), Erased: r.Erased, Sole: r.Sole, Owned: r.Owned, Orphaned: r.Orphaned}
+}
+
+func reportOf(s *apiv1.Sighting) recovery.Report {
+	return recovery.Report{Lost: lostOf(s.GetDesktop()), Erased: s.GetErased(), Sole: s.GetSole(), Owned: s.GetOwned(), Orphaned: s.GetOrphaned()}
+}
+
+func describeLost(d recovery.Lost) *apiv1.LostDesktop {
+	return &apiv1.LostDesktop{
+		Name: d.Name, Id: d.ID, Site: string(d.Site), Epoch: uint64(d.Epoch), DeletedEpoch: uint64(d.Trashed),
+		StandbySites: texts(d.Standbys), AsideNodes: texts(d.Aside), AbsentNodes: texts(d.Absent),
+		Checkpoints: convert(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
+			return &apiv1.Checkpoint{
+				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper,
+			}
+		}),
+	}
+}
+
+func lostOf(d *apiv1.LostDesktop) recovery.Lost {
+	return recovery.Lost{
+		Name: d.GetName(), ID: d.GetId(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch()), Trashed: cluster.Epoch(d.GetDeletedEpoch()),
+		Standbys: namesOf[cluster.Site](d.GetStandbySites()), Aside: namesOf[cluster.Node](d.GetAsideNodes()), Absent: namesOf[cluster.Node](d.GetAbsentNodes()),
+		Checkpoints: convert(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
+			return recovery.Checkpoint{
+				Node: cluster.Node(c.GetNode()), At: c.GetAsOf().AsTime(), Epoch: cluster.Epoch(c.GetEpoch()),
+				Root: c.GetRoot(), User: c.GetUser(), Layers: c.GetLayers(), Keeper: c.GetKeeper(),
+			}
+		}),
+	}
+}
+
+func convert[From, To any](all []From, f func(From) To) (converted []To) {
+	for _, one := range all {
+		converted = append(converted, f(one))
+	}
+	return converted
+}
+
+func namesOf[Name ~string](texts []string) []Name {
+	return convert(texts, func(text string) Name { return Name(text) })
+}

@@ -1,0 +1,85 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+func resident() *ledger.Desktop {
+	replicas := []cluster.Member{{Node: "a/1", Incarnation: 1}, {Node: "a/2", Incarnation: 1}, {Node: "a/3", Incarnation: 1}}
+	return &ledger.Desktop{Name: "d", Presence: ledger.Resident, Host: replicas[1], Replicas: replicas}
+}
+
+func planWithout(silent ...cluster.Node) Plan {
+	state, d := ledger.NewState("a"), resident()
+	state.Desktops[d.Name] = d
+	present := map[cluster.Member]bool{}
+	for _, m := range d.Replicas {
+		present[m] = true
+	}
+	return PlanRestart(&Survey{Restart: ledger.Restart{Silent: silent, LockOut: len(silent) > 1}, State: state, Present: present}, Sightings{}, noneRemoved)
+}
+
+func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing.T) {
+	for want, seen := range map[string]Report{
+		"have moved to site b":        {Lost: Lost{Name: "d", ID: "1", Site: "b", Epoch: 2}},
+		"have gone to later desktops": {Lost: Lost{Name: "d", ID: "2", Site: "b", Epoch: 2}},
+		"have been erased":            {Lost: Lost{Name: "d", ID: "1", Site: "a", Epoch: 2}, Erased: true},
+	} {
+		state, d := ledger.NewState("a"), resident()
+		d.Spec.ID, state.Desktops[d.Name] = "1", d
+		p := PlanRestart(&Survey{Restart: ledger.Restart{Silent: []cluster.Node{"a/3"}}, State: state}, Sightings{ByName: map[string][]Report{"d": {seen}}}, noneRemoved)
+		require.Contains(t, strings.Join(p.Consequences, "\n"), want)
+	}
+}
+
+func TestTheSiteThatForgotADesktopNamesItsNodesThatAreAway(t *testing.T) {
+	state := ledger.NewState("a")
+	state.Nodes["a/1"], state.Nodes["a/2"] = ledger.Node{Health: ledger.Up}, ledger.Node{Health: ledger.Lost}
+	for disowned, want := range map[bool][]cluster.Node{true: {"a/3"}, false: nil} {
+		state.Desktops["al"] = &ledger.Desktop{Name: "al", Presence: ledger.Away, Site: ledger.Nowhere, Disowned: disowned}
+		seen := Reports(state, []cluster.Node{"a/1", "a/2", "a/3"}, nil, []string{"al"})
+		require.Equal(t, want, seen[0].Absent)
+	}
+}
+
+func TestThePlanExpectsNoRemovedNodeToReturn(t *testing.T) {
+	state := ledger.NewState("a")
+	state.Desktops["d"] = resident()
+	restart := &Survey{Restart: ledger.Restart{Silent: []cluster.Node{"a/3", "a/4"}}, State: state}
+	p := PlanRestart(restart, Sightings{}, func(n cluster.Node) bool { return n == "a/3" })
+	require.Contains(t, p.Consequences, "a/4 may return later and follow this ledger")
+}
+
+func TestLossesAreNeverUnderstated(t *testing.T) {
+	for _, c := range []struct {
+		gone      []cluster.Node
+		restarted cluster.Node
+		want      string
+	}{
+		{[]cluster.Node{"a/1"}, "", "fewer replicas"},
+		{[]cluster.Node{"a/2"}, "", "with every acknowledged write"},
+		{[]cluster.Node{"a/2"}, "a/1", "may lose acknowledged writes"},
+		{[]cluster.Node{"a/1"}, "a/2", "may lose acknowledged writes"},
+		{[]cluster.Node{"a/1", "a/2"}, "", "may lose acknowledged writes"},
+		{[]cluster.Node{"a/1", "a/2", "a/3"}, "", "every copy"},
+	} {
+		found := prose.Findings{}
+		loss{gone: c.gone, present: func(m cluster.Member) bool { return m.Node != c.restarted }}.weigh(found, Risks{}, ledger.NewState("a"), resident())
+		require.Len(t, found, 1)
+		require.Contains(t, found.Sentences()[0], c.want, c)
+	}
+}
+
+func TestAHostThatAMajorityMayHaveReplacedIsAtRisk(t *testing.T) {
+	require.Regexp(t, "keep their hosts, and may lose acknowledged writes", strings.Join(planWithout("a/1", "a/3").Consequences, "\n"))
+	require.NotRegexp(t, "may lose acknowledged writes", strings.Join(planWithout("a/3").Consequences, "\n"))
+}
+
+func noneRemoved(cluster.Node) bool { return false }
