@@ -11,12 +11,13 @@
 
 400 random histories of restores, restarts at either site, moves inside a site and evictions then each set exactly the later checkpoints aside.
 
-Three more ways were left, or found later. They went with the change to [lineages](../lineage.md).
+Four more ways were left, or found later. They went with the change to [lineages](../lineage.md).
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | `desktop delete` erased the standby with its later checkpoint, and `desktop restore` brought back only the backup's disk | A deletion brought no news of the restore | It brings the lineage, and waits for the failover that begins the branch |
 | One of 600 random histories of restores lost a checkpoint, even with that fix | The marks are counters and epochs, which a restored site uses again | A branch has a random ID |
+| A deletion or an eviction came in the second after a restored site's review, while the host, which had no vote, was still off | The ledger had it as up, so no failover was due yet | Both wait until the host has proposed something since the site started |
 | Read in the code: a checkpoint that was borrowed from a neighbour replaced the node's own unchecked | A fifth place that ends a checkpoint | The same predicate |
 
 Those histories also showed an erasure that missed a checkpoint which was aside: its site had given the standby up, and so did not say in the next review that it had a copy. It now does.

@@ -88,7 +88,7 @@ func (d *Directory) locate(q Locate) Located {
 		return l
 	}
 	l.Standing, l.Hostless = rec.Standing(q.Token), !d.node.State().Live(rec.Host) || rec.Revoked || !rec.Started
-	l.Held, l.Descent, l.Resumptions = rec.Held, rec.Descent(), rec.Resumptions
+	l.Held, l.Descent, l.Resumptions = d.node.State().Unsettled(rec), rec.Descent(), rec.Resumptions
 	if l.Node = rec.Host.Node; !d.node.State().Live(rec.Host) {
 		l.Node = d.node.Self.Node
 	}

@@ -25,6 +25,15 @@ func (t *txn) branch() {
 	}
 }
 
+// restarted follows the join of a node that has met no other in the incarnation which the ledger has.
+func (t *txn) restarted() {
+	t.branch()
+	for node, n := range t.Nodes {
+		n.Unheard = t.Version >= Version4 && node != t.by.Node
+		t.Nodes[node] = n
+	}
+}
+
 // Ancestry says where the state comes from, for a census.
 func (s *State) Ancestry() lineage.Log {
 	return lineage.Log{Copy: lineage.Copy[lineage.Index]{Lineage: s.Lineage, At: lineage.Index(s.Index)}, Branched: s.Branched}

@@ -111,7 +111,7 @@ func (t *txn) land(d *Desktop) {
 
 // Unsettled reports whether a resident's lineage may be about to fork, so that no copy elsewhere may be given up by it.
 func (s *State) Unsettled(d *Desktop) bool {
-	return d.Held || d.Presence == Resident && (d.Revoked || !s.Live(d.Host))
+	return d.Held || d.Presence == Resident && (d.Revoked || !s.Live(d.Host) || s.Nodes[d.Host.Node].Unheard)
 }
 
 // Trace records the descent of a desktop that runs elsewhere, so that each node can judge its own checkpoint, even one that is down now.

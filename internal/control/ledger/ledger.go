@@ -193,10 +193,10 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 		t.join(b)
 		t.note(Event{Action: "node.started", Subject: string(b.By.Node), Detail: b.Release})
 		if t.raise(founding); b.Cold {
-			t.branch()
+			t.restarted()
 		}
 	case b.Daemon == n.Daemon && b.Number == n.Batch+1:
-		n.Batch++
+		n.Batch, n.Unheard = n.Batch+1, false
 		s.Nodes[b.By.Node] = n
 		for i, data := range b.Commands {
 			if err := s.admits(b.Needs[i]); err != nil {

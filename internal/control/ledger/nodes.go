@@ -41,6 +41,9 @@ type Node struct {
 	Health      Health
 	Heard       time.Time // when it was last heard from, if it is not up
 
+	// Unheard means that the whole site has started since its daemon last proposed anything, so that it may only seem to be up.
+	Unheard bool `cbor:",omitempty"`
+
 	// Unable says why it cannot run each kind of guest that it cannot. The map is replaced, never changed.
 	Unable map[string]string `cbor:",omitempty"`
 

@@ -7,6 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
 )
 
 // downAfter is the silence after which a node is given nothing new. It outlasts an election.
@@ -56,7 +57,9 @@ func (w *failureDetector) leased() {
 		}
 		w.pulses, w.resumed = map[cluster.Node]*pulse{}, now
 	}
-	w.beat()
+	if w.beat(); a.ledger.Nodes[a.cfg.Self.Node].Unheard {
+		port.ProposeOnce(a.node, ledger.Barrier{}, nil)
+	}
 	term, leading := a.member.Leading()
 	if !leading || term != w.term || now.Sub(w.renewed) > downAfter/2 {
 		w.term, w.listening = term, now

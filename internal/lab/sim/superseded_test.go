@@ -189,3 +189,37 @@ func TestADeletionAfterAPowerCutSetsNoCheckpointAside(t *testing.T) {
 		s.d.remove()
 	})
 }
+
+// The host has no vote and is slow to come back, so the restored ledger has it as up for a while after the review.
+func TestNoLaterCheckpointGoesBeforeARestoredSiteHasMissedItsHost(t *testing.T) {
+	for name, ends := range map[string]func(stage){
+		"by a deletion":  func(s stage) { s.command("a", ledger.Trash{Name: s.d.name, For: time.Hour}) },
+		"by an eviction": func(s stage) { s.evicts() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, config{sites: []int{4, 3}, failoverAfter: shortFailover, keepStandbys: true}, *plays, func(s stage) {
+				s.tour("a/4")
+				s.rest()
+				backups, disk, record := s.backups(), s.d.disk.clone(), s.d.record
+				s.keepsWriting(time.Second)
+				s.checkpoints()
+				s.stormy, s.doubtful = true, true
+				for _, n := range s.site("a") {
+					down := n.crashOnto(backups[n])
+					s.after(map[bool]time.Duration{true: soon}[n.name == "a/4"], down.heal)
+				}
+				s.d.disk, s.d.record, s.d.epoch, s.d.index = disk, record, 0, 0
+				s.until("the review ends", soon, func() bool {
+					return s.node("a/1").serving() && s.node("a/1").daemon.agent.State().Directory.Review.Round == 0
+				})
+				ends(s)
+				s.run(3 * soon)
+				for _, n := range s.site("b") {
+					require.True(s, n.holds(s.d), n)
+				}
+				s.rest()
+				s.d.remove()
+			})
+		})
+	}
+}
