@@ -39,6 +39,7 @@ its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/scenario
 	}
 	var r lab.Remote
 	cmd.Flags().StringVar(&r.Listen, "listen", "", "hear the desktops on `HOST:PORT`, which must be on a private network")
+	cmd.Flags().StringVar(&r.Inject, "inject", "", "run `PROGRAM` to begin and end each of the scenario's faults")
 	cmd.Flags().StringVar(&r.Links, "links", "", "run `PROGRAM` with shaped or unshaped whenever the scenario changes its links")
 	cmd.Flags().StringVar(&r.Faults, "faults", "", "read the faults that you injected from `FILE`, when the run ends")
 	_ = cmd.MarkFlagRequired("listen") // it exists
@@ -53,9 +54,6 @@ its desktops reach --listen, and DRIFTDESK_NODE, its own name. See docs/scenario
 func playing(cmd *cobra.Command, options *lab.Options) *cobra.Command {
 	cmd.Flags().BoolVar(&options.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
 	play := reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
-		if s.Calendar != nil {
-			return nil, exitf(exitUsage, "%s has a calendar, which only lab simulate plays", s.Name)
-		}
 		return lab.Run(cmd.Context(), s, *options)
 	}).RunE
 	return inLab(cmd, func(cmd *cobra.Command, dir string, args []string) error {

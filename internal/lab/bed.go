@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -24,13 +25,15 @@ const (
 	retryDelay = 50 * time.Millisecond
 )
 
+var errAllFaulty = errors.New("every node of the site has a fault")
+
 // A bed is a cluster as a run sees it.
 type bed interface {
 	Nodes(cluster.Site) []cluster.Node
 	Snapshot(cluster.Node) error
 	Usage(cluster.Node) (testbed.Usage, error)
 	api(cluster.Node) api
-	signIn(_ context.Context, admin api, _ *desktop) (terminal, error)
+	signIn(_ context.Context, admin api, _ *desktop) (door, error)
 	setShaped(bool) error
 	stats() (network.Stats, error)
 	inject(strike) (testbed.Undo, error)
@@ -40,6 +43,7 @@ type bed interface {
 type api interface {
 	apiv1.DriftdeskServiceClient
 	FollowMove(ctx context.Context, desktop, id string, update func(*apiv1.Move)) (*apiv1.Move, error)
+	Import(ctx context.Context, name, parent string, source client.Source) (*apiv1.Image, error)
 	NewUserToken(ctx context.Context, user string, life time.Duration) (config.Client, *apiv1.IssueTokenResponse, error)
 }
 
@@ -50,6 +54,7 @@ type observer interface {
 	SetFine(name string, on bool) error
 	Churn(ctx context.Context, name string, memoryPercent, overlayPercent float64) error
 	Spread(name string, s workload.Spread) error
+	Patch(ctx context.Context, name string, p workload.Patch) error
 	ReadBack(ctx context.Context, name string) error
 }
 
@@ -57,12 +62,10 @@ type observer interface {
 // attempt goes to the next node, among those with no fault, of the site that site then names.
 func (r *run) call(ctx context.Context, site func() cluster.Site, attempt func(api) error) error {
 	for {
-		nodes := r.bed.Nodes(site())
-		node := nodes[r.turn.Add(1)%uint64(len(nodes))]
-		if r.faults.active(node) {
-			continue
+		err := errAllFaulty
+		if nodes := slices.DeleteFunc(r.bed.Nodes(site()), r.faults.active); len(nodes) > 0 {
+			err = attempt(r.bed.api(nodes[r.turn.Add(1)%uint64(len(nodes))]))
 		}
-		err := attempt(r.bed.api(node))
 		if err == nil || client.Refused(err) {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
+	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
@@ -29,7 +30,9 @@ type desktop struct {
 	mu       sync.Mutex    // guards what follows, and the desktop's moves
 	changed  chan struct{} // closed and replaced by announce
 	history  *check.History
-	deaf     bool // the run has ended, and later events don't count
+	deaf     bool       // the run has ended, and later events don't count
+	later    bool       // it has yet to be made, some time after the world
+	removed  clock.Time // when its history ended, if that was before the run did
 	ready    bool
 	fine     bool         // its heartbeat
 	site     cluster.Site // where it last ran
@@ -40,13 +43,14 @@ type desktop struct {
 	open     []*move // requested, and not yet concluded
 }
 
-func newDesktop(planned *scenario.Desktop, b base) *desktop {
+// newDesktop returns one that is to be made at a site, and that has a user if connected is true and it can serve one.
+func newDesktop(planned *scenario.Desktop, b base, site cluster.Site, connected bool) *desktop {
 	d := &desktop{
 		Desktop: planned, base: b, changed: make(chan struct{}),
-		history: check.NewHistory(planned.Name, b.print), site: planned.Home, previous: planned.Home,
+		history: check.NewHistory(planned.Name, b.print), site: site, previous: site,
 	}
-	if planned.User {
-		d.user = newUser(planned.Home)
+	if connected && planned.Profile.MemoryBytes() >= workload.MinServing {
+		d.user = newUser(site)
 	}
 	return d
 }

@@ -50,6 +50,7 @@ type fake struct {
 	downTill time.Time // requests fail until then
 	repaired time.Time
 	orders   []string
+	commute  *apiv1.SetCommuteRequest
 }
 
 type fakeGuest struct {
@@ -65,7 +66,8 @@ func playFake(t *testing.T, text string, requestsFailFor time.Duration) (*report
 	s, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
 	now := func() clock.Time { return clock.Time(time.Now().UnixNano()) }
-	r := newRun(s.Plan(), nil, Options{Progress: io.Discard}, slog.New(slog.DiscardHandler), now)
+	plan, timeline := draw(s)
+	r := newRun(plan, timeline, nil, Options{Progress: io.Discard}, slog.New(slog.DiscardHandler), now)
 	f := &fake{run: r, guests: map[string]*fakeGuest{}, moves: map[string]*apiv1.Move{}, downTill: time.Now().Add(requestsFailFor)}
 	r.bed, r.observer, r.images = f, f, &images{layers: map[base]page.Hash{r.desktops[0].base: page.Zero}}
 	failure := r.play(t.Context())
@@ -101,6 +103,12 @@ func (f *fake) Churn(_ context.Context, _ string, memory, _ float64) error {
 
 func (f *fake) Spread(_ string, s workload.Spread) error {
 	return f.order(fmt.Sprintf("spread %v over %v, recurring every %v", s.MemoryPercent, s.Over, s.RecurEvery))
+}
+
+func (f *fake) Patch(context.Context, string, workload.Patch) error { return f.order("patch") }
+
+func (f *fake) Import(_ context.Context, name, _ string, _ client.Source) (*apiv1.Image, error) {
+	return nil, f.order("import ", name)
 }
 
 func (f *fake) PrepareMove(_ context.Context, r *apiv1.PrepareMoveRequest) (*apiv1.PrepareMoveResponse, error) {

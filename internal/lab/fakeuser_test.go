@@ -29,9 +29,11 @@ func (*fake) NewUserToken(context.Context, string, time.Duration) (config.Client
 	panic("signIn asks for none")
 }
 
-func (f *fake) signIn(_ context.Context, _ api, d *desktop) (t terminal, _ error) {
-	f.locked(func() { t = &fakeTerminal{fake: f, guest: f.guests[d.ID], site: d.Home} })
-	return t, nil
+func (f *fake) signIn(_ context.Context, _ api, d *desktop) (door, error) {
+	return func(_ context.Context, site cluster.Site) (t terminal, _ error) {
+		f.locked(func() { t = &fakeTerminal{fake: f, guest: f.guests[d.ID], site: site} })
+		return t, nil
+	}, nil
 }
 
 func (t *fakeTerminal) Use(_ context.Context, site cluster.Site) error {

@@ -3,39 +3,14 @@ package lab
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/check"
-	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
-
-// A faultLog lists the faults that have ended, for the checker and for the report, and knows which node has one now.
-type faultLog struct {
-	mu      sync.Mutex // guards current; the lists belong to the goroutine that injects
-	current cluster.Node
-	facts   []check.Fault
-	entries []report.Fault
-}
-
-func (l *faultLog) active(node cluster.Node) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.current == node
-}
-
-func (l *faultLog) setActive(node cluster.Node) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.current = node
-}
 
 // A schedule plays one phase's faults, one at a time.
 type schedule struct {
@@ -90,7 +65,7 @@ func (s *schedule) play(ctx context.Context) error {
 		if len(s.pending) == 0 {
 			return nil
 		}
-		if s.unrepaired != nil {
+		if s.faults.unrepaired != nil {
 			s.awaitRepair(ctx)
 			s.dropCues()
 			continue
@@ -140,48 +115,16 @@ func (s *schedule) inject(ctx context.Context, f *pendingFault, target strike, a
 	if err := s.sleepUntil(ctx, at); err != nil {
 		return err
 	}
-	fact := check.Fault{Start: s.now()}
-	if f.Kind.Excuses() {
-		fact.Node = target.node
-	} else if !f.Kind.OnNode() {
-		fact.Links, fact.Between = target.sites, f.Kind.Between()
-	}
-	// With no third site to relay through, a cut takes every path too.
-	if f.Kind == scenario.IsolateSite || f.Kind.Between() && len(s.plan.Sites) == 2 {
-		fact.Severed = target.sites
-	}
-	s.faults.setActive(target.node)
-	defer s.faults.setActive("")
-	undo, err := s.bed.inject(target)
+	began := s.now()
+	end, err := s.strike(target, s.phase.Name, s.start)
 	if err != nil {
-		return fmt.Errorf("inject %s on %s: %w", f.Kind, target, err)
+		return err
 	}
-	s.say("  fault %d: %s on %s for %v", len(s.faults.facts), f.Kind, target, f.For)
-	if err = clock.Sleep(ctx, f.For); err == nil {
-		err = undo()
-	}
-	fact.End = s.now()
-	s.faults.facts = append(s.faults.facts, fact)
-	s.faults.entries = append(s.faults.entries, report.Fault{
-		Kind: string(f.Kind), Target: target.String(), Phase: s.phase.Name,
-		At: report.Millis(fact.Start.Sub(s.start)), For: report.Millis(fact.End.Sub(fact.Start)),
-	})
-	s.unrepaired = target.sites
-
-	f.due, f.fraction, f.repeated = fact.Start.Add(f.Every), f.rng.Float64(), true
+	err = clock.Sleep(ctx, f.For)
+	err = cmp.Or(err, end(err == nil))
+	f.due, f.fraction, f.repeated = began.Add(f.Every), f.rng.Float64(), true
 	s.pending = slices.DeleteFunc(s.pending, func(other *pendingFault) bool { return other == f && f.Every == 0 })
 	return err
-}
-
-func (s strike) String() string {
-	if s.node != "" {
-		return string(s.node)
-	}
-	names := make([]string, len(s.sites))
-	for i, site := range s.sites {
-		names[i] = string(site)
-	}
-	return strings.Join(names, ",")
 }
 
 // snapshot keeps the old disks that a phase's rollbacks may need.
@@ -194,11 +137,5 @@ func (r *run) snapshot(phase *scenario.Phase) error {
 			nodes = append(nodes, f.Nodes...)
 		}
 	}
-	slices.Sort(nodes)
-	for _, node := range slices.Compact(nodes) {
-		if err := r.bed.Snapshot(node); err != nil {
-			return fmt.Errorf("keep an old disk: %w", err)
-		}
-	}
-	return nil
+	return r.snapshotNodes(nodes)
 }

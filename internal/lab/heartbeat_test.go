@@ -18,7 +18,7 @@ func TestTheHeartbeatIsFineOnlyWhileAPauseMayBeNear(t *testing.T) {
 	s, err := scenario.Parse([]byte(world + "phase = [{move = [{group = 'user', to = 'b'}]}]"))
 	require.NoError(t, err)
 	now := clock.Time(1)
-	r := newRun(s.Plan(), nil, Options{}, slog.New(slog.DiscardHandler), func() clock.Time { return now })
+	r := newRun(s.Plan(), nil, nil, Options{}, slog.New(slog.DiscardHandler), func() clock.Time { return now })
 	r.observer = &fake{}
 	d, m := r.desktops[0], r.open(s.Phases[0], now, r.plan.Requests(s.Phases[0], 0)[0])
 	fineAt := func(state apiv1.MoveState, left uint64) bool {
@@ -49,7 +49,7 @@ profile.p = {}
 group = [{name = "users", count = 300, profile = "p", site = "a"}]
 phase = [{move = [{group = "users", to = "b"}]}]`))
 	require.NoError(t, err)
-	r := newRun(s.Plan(), nil, Options{}, slog.New(slog.DiscardHandler), func() clock.Time { return 1 })
+	r := newRun(s.Plan(), nil, nil, Options{}, slog.New(slog.DiscardHandler), func() clock.Time { return 1 })
 	r.observer = &fake{}
 	for i, request := range r.plan.Requests(s.Phases[0], 0) {
 		m := r.open(s.Phases[0], 1, request)

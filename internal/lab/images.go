@@ -115,13 +115,15 @@ func (all recordings) bases(plan *scenario.Plan, site scenario.Site, desktops []
 func (b base) Size() int64 { return b.size }
 
 // Extents yields the blocks that have data, in a buffer that it uses again.
-func (b base) Extents() iter.Seq2[image.Extent, error] {
+func (b base) Extents() iter.Seq2[image.Extent, error] { return extents(b.blocks, b.read) }
+
+func extents(blocks int, read func(first page.Number, dst []byte) error) iter.Seq2[image.Extent, error] {
 	const batch = 256
 	return func(yield func(image.Extent, error) bool) {
 		buffer := make([]byte, batch*page.Size)
-		for first := 0; first < b.blocks; first += batch {
-			e := image.Extent{Offset: page.Number(first).Offset(), Data: buffer[:min(batch, b.blocks-first)*page.Size]}
-			if !yield(e, b.read(page.Number(first), e.Data)) {
+		for first := 0; first < blocks; first += batch {
+			e := image.Extent{Offset: page.Number(first).Offset(), Data: buffer[:min(batch, blocks-first)*page.Size]}
+			if !yield(e, read(page.Number(first), e.Data)) {
 				return
 			}
 		}

@@ -27,7 +27,10 @@ func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, d := range r.desktops {
 		group.Go(func() error {
-			verdicts[i] = d.history.Check(check.World{Faults: r.faults.facts, End: end, When: r.when, BrokeOff: failure != nil})
+			if d.later {
+				return nil
+			}
+			verdicts[i] = d.history.Check(check.World{Faults: r.faults.facts, End: cmp.Or(d.removed, end), When: r.when, BrokeOff: failure != nil})
 			d.assign(verdicts[i].Pauses)
 			d.rateService(verdicts[i].Pauses)
 			return nil
@@ -39,6 +42,9 @@ func (r *run) judge(result *report.Report, end clock.Time, failure error) {
 	result.Phases, result.Faults, result.Violations = r.phases, r.faults.entries, r.violations
 	if failure != nil {
 		result.Invalidate(fmt.Sprintf("it broke off: %v", failure))
+	}
+	if r.timeline != nil && len(r.starts) > 0 {
+		r.score(result)
 	}
 	var all served
 	for _, m := range r.moves {
@@ -100,7 +106,7 @@ func (s served) report() *report.Service { return report.NewService(s.waited, s.
 
 func (d *desktop) rateService(pauses []check.Pause) {
 	for _, m := range d.moves {
-		if d.user != nil && m.entry.From != m.entry.To {
+		if d.User && m.entry.From != m.entry.To {
 			m.served.trips = d.history.User.RoundTrips(m.to, m.due, m.due.Add(m.served.waited), pauses)
 			m.entry.Waiting = m.served.report()
 		}

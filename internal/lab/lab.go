@@ -40,7 +40,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 			return nil, err
 		}
 	}
-	plan := s.Plan()
+	plan, timeline := draw(s)
 	traces, err := openTraces(plan, options.Traces)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 	}
 	defer log.Close()
 
-	r := newRun(plan, traces, options, slog.New(slog.NewTextHandler(log, nil)), clock.Now)
+	r := newRun(plan, timeline, traces, options, slog.New(slog.NewTextHandler(log, nil)), clock.Now)
 	defer func() {
 		if result == nil {
 			result = new(report.Report)

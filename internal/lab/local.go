@@ -88,15 +88,13 @@ func Testbed(s *scenario.Scenario, dir string) testbed.Options {
 	options := testbed.Options{Dir: dir, FailoverAfter: s.FailoverAfter, TimeScale: s.TimeScale, Seed: s.Rand("links").Uint64()}
 	for _, site := range s.Sites {
 		options.Sites = append(options.Sites, testbed.Site{Name: site.Name, Nodes: site.Nodes, Link: network.Conditions{
-			Mbit: site.UplinkMbit, Queue: site.Queue, Delay: site.Delay, Jitter: site.Jitter,
+			Mbit: site.UplinkMbit, DownMbit: site.DownlinkMbit, Queue: site.Queue, Delay: site.Delay, Jitter: site.Jitter,
 			LossPercent: site.LossPercent, LossBurst: site.LossBurst, OtherMbit: site.OtherMbit,
 		}})
 	}
-	for _, phase := range s.Phases {
-		for _, f := range phase.Faults {
-			options.OwnDisks = options.OwnDisks || f.Kind == scenario.PowerLoss || f.Kind == scenario.DiskFull
-			options.SlowDisks = options.SlowDisks || f.Kind == scenario.SlowDisk
-		}
+	for _, kind := range faultKinds(s) {
+		options.OwnDisks = options.OwnDisks || kind == scenario.PowerLoss || kind == scenario.PowerCut || kind == scenario.DiskFull
+		options.SlowDisks = options.SlowDisks || kind == scenario.SlowDisk
 	}
 	return options
 }

@@ -49,6 +49,8 @@ type move struct {
 // open notes a request that is now due, at an offset into a phase that began at start.
 func (r *run) open(phase *scenario.Phase, start clock.Time, request scenario.Request) *move {
 	d := r.byID[request.Desktop.ID]
+	r.opening.Lock()
+	defer r.opening.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	m := &move{desktop: d, id: fmt.Sprint("m", len(r.moves)+1), to: d.resolve(request.To), due: start.Add(request.At), taken: make(chan struct{})}

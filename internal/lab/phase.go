@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,6 +14,17 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
 
+func (r *run) playPhases(ctx context.Context) error {
+	for _, phase := range r.plan.Phases {
+		for repeat := range phase.Repeat {
+			if err := r.playPhase(ctx, phase, repeat); err != nil {
+				return fmt.Errorf("phase %s: %w", phase.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
 func (r *run) playPhase(ctx context.Context, phase *scenario.Phase, repeat int) error {
 	requests := r.plan.Requests(phase, repeat)
 	title := phase.Name
@@ -23,43 +35,46 @@ func (r *run) playPhase(ctx context.Context, phase *scenario.Phase, repeat int) 
 	if err := r.prepare(ctx, phase); err != nil {
 		return err
 	}
+	start := r.now()
+	return r.record(phase.Name, start, func() error {
+		s := r.newSchedule(phase, repeat, start)
+		if err := cmp.Or(r.setUplinks(ctx, phase.Shaped, phase.Shaped), r.spreadChurn(phase)); err != nil {
+			return err
+		}
+		group, playing := errgroup.WithContext(ctx)
+		group.Go(func() error { return s.play(playing) })
+		group.Go(func() error { return r.giveHints(playing, start, requests) })
+		group.Go(func() error {
+			defer close(s.over)
+			r.playMoves(playing, phase, start, requests)
+			close(s.moved)
+			return r.sleepUntil(playing, start.Add(phase.Length))
+		})
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return r.setUplinks(ctx, phase.Shaped, false)
+	})
+}
+
+// record plays a stretch that began at start, and reports it as a phase, with what the links and the daemons did meanwhile.
+func (r *run) record(name string, start clock.Time, play func() error) error {
 	before, err := r.bed.stats()
 	if err != nil {
 		return err
 	}
-
-	start := r.now()
-	between := ctx
-	group, ctx := errgroup.WithContext(ctx)
-	s := r.newSchedule(phase, repeat, start)
-	if err := r.setUplinks(ctx, phase.Shaped, phase.Shaped); err != nil {
-		return err
-	}
-	if err := r.spreadChurn(phase); err != nil {
-		return err
-	}
-	var used map[string]report.Usage
-	group.Go(func() (err error) {
-		used, err = r.meter(s.over)
+	entry := report.Phase{Name: name, Links: map[string]report.Traffic{}}
+	var meter errgroup.Group
+	over := make(chan struct{})
+	meter.Go(func() (err error) {
+		entry.Nodes, err = r.meter(over)
 		return err
 	})
-	group.Go(func() error { return s.play(ctx) })
-	group.Go(func() error { return r.giveHints(ctx, start, requests) })
-	group.Go(func() error {
-		defer close(s.over)
-		r.playMoves(ctx, phase, start, requests)
-		close(s.moved)
-		return r.sleepUntil(ctx, start.Add(phase.Length))
-	})
-	if err := group.Wait(); err != nil {
-		return err
+	err = play()
+	if close(over); cmp.Or(err, meter.Wait()) != nil {
+		return cmp.Or(err, meter.Wait())
 	}
-
-	if err := r.setUplinks(between, phase.Shaped, false); err != nil {
-		return err
-	}
-
-	entry := report.Phase{Name: phase.Name, Length: report.Millis(r.now().Sub(start)), Links: map[string]report.Traffic{}, Nodes: used}
+	entry.Length = report.Millis(r.now().Sub(start))
 	after, err := r.bed.stats()
 	for _, site := range r.plan.Sites {
 		was, is := before.Traffic[site.Name], after.Traffic[site.Name]

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,7 @@ type Remote struct {
 	API    *client.Client // an admin's, that lists every node
 	Listen string         // for the desktops' reports
 	Links  string         // a program that is given "shaped" or "unshaped", and returns once the links are; may be empty
+	Inject string         // a program that begins and ends the scenario's faults; may be empty if it has none
 	Faults string         // the operator's log of faults; may be empty
 }
 
@@ -34,10 +37,8 @@ var errNotOurs = errors.New("the lab cannot do that to a cluster that it did not
 
 // check refuses a scenario that needs the lab's own machines.
 func (r Remote) check(s *scenario.Scenario) error {
-	for _, phase := range s.Phases {
-		if len(phase.Faults) > 0 {
-			return fmt.Errorf("phase %s has faults: %w; inject them yourself, and list them for --faults", phase.Name, errNotOurs)
-		}
+	if len(faultKinds(s)) > 0 && r.Inject == "" {
+		return fmt.Errorf("the scenario has faults: %w; give --inject a program that can, or take them out, inject them yourself, and list them for --faults", errNotOurs)
 	}
 	for _, site := range s.Sites {
 		if site.Images != scenario.AllImages {
@@ -55,7 +56,8 @@ type remote struct {
 	ctx     context.Context
 	nodes   map[cluster.Site][]cluster.Node
 	clients map[cluster.Node]*client.Client
-	links   string // as last told
+	links   string   // as last told
+	undos   sync.Map // of every fault that has begun
 }
 
 func (r *remote) listen(ctx context.Context) (*probe.Observer, error) {
@@ -112,9 +114,13 @@ func (r *remote) leave(result *report.Report) error {
 	if err := r.takeFaultLog(r.Faults); err != nil {
 		result.Invalidate(err.Error())
 	}
+	var mended error
+	for _, undo := range r.undos.Range {
+		mended = errors.Join(mended, undo.(func() error)())
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), repairLimit)
 	defer cancel()
-	return errors.Join(r.setUplinks(ctx, true, true), r.each(ctx, "deleting", r.desktops, func(ctx context.Context, d *desktop) error {
+	return errors.Join(mended, r.setUplinks(ctx, true, true), r.each(ctx, "deleting", r.desktops, func(ctx context.Context, d *desktop) error {
 		if _, err := r.API.DeleteDesktop(ctx, &apiv1.DeleteDesktopRequest{Name: d.ID, Keep: durationpb.New(0)}); connect.CodeOf(err) != connect.CodeNotFound {
 			return err
 		}
@@ -129,8 +135,31 @@ func (r *remote) setShaped(shaped bool) error {
 	}
 	r.links = links
 	r.say("waiting for %s to make the links %s", r.Links, links)
-	if output, err := exec.CommandContext(r.ctx, r.Links, links).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w: %s", r.Links, links, err, output)
+	return execute(r.ctx, r.Links, links)
+}
+
+// inject has the operator's program begin a fault, and end it even after Ctrl-C.
+func (r *remote) inject(s strike) (testbed.Undo, error) {
+	args := []string{string(s.Kind), s.String()}
+	if s.Kind == scenario.SlowLink {
+		args = append(args, fmt.Sprint(s.Mbit))
+	} else if s.Kind == scenario.SlowDisk {
+		args = append(args, fmt.Sprint(s.Sync.Milliseconds()))
+	}
+	undo := sync.OnceValue(func() error {
+		return execute(context.WithoutCancel(r.ctx), r.Inject, append([]string{"end"}, args...)...)
+	})
+	r.undos.Store(&undo, undo)
+	return undo, execute(r.ctx, r.Inject, append([]string{"begin"}, args...)...)
+}
+
+func (r *remote) Snapshot(node cluster.Node) error {
+	return execute(r.ctx, r.Inject, "snapshot", string(node))
+}
+
+func execute(ctx context.Context, program string, args ...string) error {
+	if output, err := exec.CommandContext(ctx, program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w: %s", program, strings.Join(args, " "), err, output)
 	}
 	return nil
 }
@@ -141,5 +170,3 @@ func (r *remote) api(node cluster.Node) api              { return r.clients[node
 // The lab cannot see into another's links or machines.
 func (*remote) stats() (network.Stats, error)             { return network.Stats{}, nil }
 func (*remote) Usage(cluster.Node) (testbed.Usage, error) { return testbed.Usage{}, nil }
-func (*remote) Snapshot(cluster.Node) error               { return errNotOurs }
-func (*remote) inject(strike) (testbed.Undo, error)       { return nil, errNotOurs }

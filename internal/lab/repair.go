@@ -21,8 +21,8 @@ const (
 // each of their desktops has run again: a host's replica is not back until its failover has ended.
 // A site that never gets there has broken a promise.
 func (r *run) awaitRepair(ctx context.Context) {
-	sites := r.unrepaired
-	r.unrepaired = nil
+	sites := r.faults.unrepaired
+	r.faults.unrepaired = nil
 	if sites == nil || clock.Sleep(ctx, noticeDelay) != nil {
 		return
 	}
@@ -38,7 +38,7 @@ func (r *run) awaitRepair(ctx context.Context) {
 			}
 		}
 	}
-	for _, d := range r.desktops {
+	for _, d := range r.existing() {
 		if slices.Contains(sites, d.where()) && d.await(waiting, d.history.Running) != nil && ctx.Err() == nil {
 			r.notRepaired(d.Name + " does not run")
 			return

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
+	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
 )
@@ -31,13 +33,14 @@ const (
 
 // A run is one playing of a plan.
 type run struct {
-	plan    *scenario.Plan
-	traces  recordings
-	options Options
-	log     *slog.Logger
-	now     func() clock.Time
-	began   clock.Time
-	wall    time.Time // at began
+	plan     *scenario.Plan
+	timeline *calendar.Timeline // nil if the scenario has phases
+	traces   recordings
+	options  Options
+	log      *slog.Logger
+	now      func() clock.Time
+	began    clock.Time
+	wall     time.Time // at began
 
 	images   *images
 	bed      bed
@@ -52,29 +55,57 @@ type run struct {
 	faults faultLog
 	saying sync.Mutex // guards options.Progress
 
+	opening sync.Mutex // guards moves
+	moves   []*move
+
 	// These belong to the goroutine that plays.
-	moves      []*move
 	phases     []report.Phase
 	starts     []clock.Time // of the phases
-	unrepaired []cluster.Site
 	violations []report.Violation
 }
 
-func newRun(plan *scenario.Plan, traces recordings, options Options, log *slog.Logger, now func() clock.Time) *run {
+func newRun(plan *scenario.Plan, timeline *calendar.Timeline, traces recordings, options Options, log *slog.Logger, now func() clock.Time) *run {
 	r := &run{
-		plan: plan, traces: traces, options: options, log: log, now: now, began: now(), wall: time.Now(), byID: map[string]*desktop{},
-		cues: make(chan cue, 1024), quick: rate.NewLimiter(mostQuickMoves, mostQuickMoves),
+		plan: plan, timeline: timeline, traces: traces, options: options, log: log, now: now, began: now(), wall: time.Now(), byID: map[string]*desktop{},
+		faults: faultLog{current: map[cluster.Node]bool{}}, cues: make(chan cue, 1024), quick: rate.NewLimiter(mostQuickMoves, mostQuickMoves),
 	}
 	r.slots = semaphore.NewWeighted(int64(max(slotsPerCore*runtime.GOMAXPROCS(0), mostSlots)))
 	bySite := map[cluster.Site]scenario.Site{}
 	for _, site := range plan.Sites {
 		bySite[site.Name] = site
 	}
-	for _, planned := range plan.Desktops {
-		d := newDesktop(planned, traces.baseOf(plan, bySite[planned.Home], planned.Profile))
+	add := func(planned *scenario.Desktop, site cluster.Site, connected, later bool) {
+		d := newDesktop(planned, traces.baseOf(plan, bySite[site], planned.Profile), site, connected)
+		d.later = later
 		r.desktops, r.byID[d.ID] = append(r.desktops, d), d
 	}
+	if timeline == nil {
+		for _, planned := range plan.Desktops {
+			add(planned, planned.Home, planned.User, false)
+		}
+		return r
+	}
+	for _, p := range timeline.People {
+		add(p.Desktop, p.Start, true, p.FirstVisit)
+	}
 	return r
+}
+
+// draw returns a scenario's plan, and its timeline if it has a calendar.
+func draw(s *scenario.Scenario) (*scenario.Plan, *calendar.Timeline) {
+	if s.Calendar == nil {
+		return s.Plan(), nil
+	}
+	timeline := calendar.Draw(s)
+	return timeline.Plan, timeline
+}
+
+// existing returns the desktops that are made with the world or have been since, less those that have been removed.
+func (r *run) existing() []*desktop {
+	return slices.DeleteFunc(slices.Clone(r.desktops), func(d *desktop) (gone bool) {
+		d.locked(func() { gone = d.later || d.removed != 0 })
+		return gone
+	})
 }
 
 // play sets the world up, runs its phases, and has every desktop read back what it wrote.
@@ -91,20 +122,19 @@ func (r *run) play(ctx context.Context) error {
 	if err := r.bootAll(ctx); err != nil {
 		return err
 	}
-	leave, err := r.seatUsers(ctx)
-	defer leave()
-	if err != nil {
-		return err
-	}
-	for _, phase := range r.plan.Phases {
-		for repeat := range phase.Repeat {
-			if err := r.playPhase(ctx, phase, repeat); err != nil {
-				return fmt.Errorf("phase %s: %w", phase.Name, err)
-			}
+	play := r.playCalendar
+	if r.timeline == nil {
+		leave, err := r.seatUsers(ctx)
+		defer leave()
+		if play = r.playPhases; err != nil {
+			return err
 		}
 	}
+	if err := play(ctx); err != nil {
+		return err
+	}
 	r.awaitRepair(ctx)
-	return r.each(ctx, "reading back", r.desktops, r.readBack)
+	return r.each(ctx, "reading back", r.existing(), r.readBack)
 }
 
 // bootAll creates every desktop at once, as an operator might. It is for the nodes to keep the running ones served meanwhile.
@@ -112,20 +142,21 @@ func (r *run) bootAll(ctx context.Context) error {
 	var patience time.Duration
 	for _, d := range r.desktops {
 		patience += d.patience()
+		setup := probe.Setup{Profile: d.Profile, Key: d.base.key, Seed: r.plan.Rand("workload", d.Name).Uint64()}
+		if t := d.base.recording; t != nil {
+			setup.Tape = t.tape
+		}
+		if err := r.observer.Expect(d.ID, setup); err != nil {
+			return err
+		}
 	}
-	return r.together(ctx, "booting", r.desktops, func(ctx context.Context, d *desktop) error { return within(ctx, patience, d, r.boot) })
+	return r.together(ctx, "booting", r.existing(), func(ctx context.Context, d *desktop) error { return within(ctx, patience, d, r.boot) })
 }
 
 func (r *run) boot(ctx context.Context, d *desktop) error {
-	setup := probe.Setup{Profile: d.Profile, Key: d.base.key, Seed: r.plan.Rand("workload", d.Name).Uint64()}
-	if t := d.base.recording; t != nil {
-		setup.Tape = t.tape
-	}
-	if err := r.observer.Expect(d.ID, setup); err != nil {
-		return err
-	}
+	d.locked(func() { d.later = false })
 	if _, err := ask(ctx, r, d.where, api.CreateDesktop, &apiv1.CreateDesktopRequest{
-		RequestId: rand.Text(), Name: d.ID, Site: string(d.Home), Image: d.base.name(), MemoryBytes: uint64(d.Profile.MemoryBytes()), User: d.userName(),
+		RequestId: rand.Text(), Name: d.ID, Site: string(d.where()), Image: d.base.name(), MemoryBytes: uint64(d.Profile.MemoryBytes()), User: d.userName(),
 		Guest: standin.Command, NamesChecked: true,
 	}); err != nil {
 		return err

@@ -35,6 +35,7 @@ type terminal interface {
 
 // A user watches a desktop's screen and types, from the site that was last requested. The desktop's lock guards it.
 type user struct {
+	door    door
 	site    cluster.Site
 	conn    net.Conn // nil while there is none
 	typed   uint32
@@ -72,23 +73,55 @@ func (r *run) seatUsers(ctx context.Context) (leave func(), err error) {
 		all.Wait()
 	}
 	return leave, r.each(ctx, "connecting users", used, func(ctx context.Context, d *desktop) error {
-		var t terminal
-		if err := r.call(ctx, d.where, func(node api) (err error) {
-			t, err = r.bed.signIn(ctx, node, d)
-			return err
-		}); err != nil {
+		if err := r.signIn(ctx, d); err != nil {
 			return err
 		}
-		all.Go(func() {
-			var parts sync.WaitGroup
-			parts.Go(func() { r.watch(seated, d, t) })
-			parts.Go(func() { r.travel(seated, d, t) })
-			r.typeKeys(seated, d, t)
-			t.Close()
-			parts.Wait()
-		})
+		all.Go(func() { r.attend(seated, d) })
 		return d.await(ctx, func() bool { return d.user.conn != nil })
 	})
+}
+
+// sitDown connects a desktop's user, if it can have one, until hangUp is called.
+func (r *run) sitDown(ctx context.Context, d *desktop, site cluster.Site) (hangUp func()) {
+	var seat sync.WaitGroup
+	seated, stop := context.WithCancel(ctx)
+	if d.user != nil {
+		d.locked(func() { d.user.site = site })
+		seat.Go(func() { r.attend(seated, d) })
+	}
+	return func() {
+		stop()
+		seat.Wait()
+		d.locked(func() {
+			if d.user != nil && d.history.User.Open() {
+				d.history.User.Ended(r.now(), nil)
+				d.user.conn = nil
+			}
+		})
+	}
+}
+
+// attend keeps a user connected until ctx ends. Only those of the scenario's sample type.
+func (r *run) attend(ctx context.Context, d *desktop) {
+	var t terminal
+	for {
+		var site cluster.Site
+		d.locked(func() { site = d.user.site })
+		var err error
+		if t, err = d.user.door(ctx, site); err == nil {
+			break
+		}
+		r.log.Info("a user could not enter", "desktop", d.Name, "id", d.ID, "site", site, "error", err)
+		if clock.Sleep(ctx, idleKeys) != nil {
+			return
+		}
+	}
+	var parts sync.WaitGroup
+	parts.Go(func() { r.watch(ctx, d, t) })
+	parts.Go(func() { r.travel(ctx, d, t) })
+	r.typeKeys(ctx, d, t)
+	t.Close()
+	parts.Wait()
 }
 
 // watch reads the screen, and connects again whenever the connection ends.
@@ -141,12 +174,12 @@ func (r *run) typeKeys(ctx context.Context, d *desktop, t terminal) {
 		via, gap := t.Gateway(), idleKeys
 		d.locked(func() {
 			d.history.User.Via(r.now(), via)
-			if u.conn != nil && !u.resting {
+			if u.conn != nil && !u.resting && d.User {
 				u.typed++
 				conn, key = u.conn, binary.BigEndian.AppendUint32(nil, u.typed)
 				d.history.User.Typed(r.now(), key)
 			}
-			if d.fine {
+			if d.fine && d.User {
 				gap = fineKeys
 			} else if d.Screen && len(d.open) > 0 {
 				gap = screenKeys

@@ -24,6 +24,7 @@ type History struct {
 	runs      []*run // in order of start
 	stalls    []stop
 	requests  []*request
+	reboots   []*ordered
 }
 
 type process struct {
@@ -109,6 +110,36 @@ func (h *History) Add(from probe.Process, e probe.Event) {
 	case probe.Gone:
 		p.gone = e.At
 	}
+}
+
+// An ordered reboot is one that the lab asked for.
+type ordered struct{ from, to clock.Time }
+
+// Rebooting notes that the desktop is being stopped and started on purpose, until ended is called.
+func (h *History) Rebooting(at clock.Time) (ended func(clock.Time)) {
+	reboot := &ordered{at, never}
+	h.reboots = append(h.reboots, reboot)
+	return func(at clock.Time) { reboot.to = at }
+}
+
+// rebooting reports whether an ordered reboot was under way at an instant.
+func (h *History) rebooting(at clock.Time) bool {
+	return slices.ContainsFunc(h.reboots, func(r *ordered) bool { return r.from <= at && at <= r.to })
+}
+
+// A Run is an interval in which the desktop surely ran on a node.
+type Run struct {
+	Node        cluster.Node
+	From, Until clock.Time
+	Ended       bool
+}
+
+// Runs returns them all, in order.
+func (h *History) Runs() (runs []Run) {
+	for i, r := range h.runs {
+		runs = append(runs, Run{r.node, r.start.At, r.until, i < len(h.runs)-1 || !h.Running()})
+	}
+	return runs
 }
 
 // Hashing reports whether a process that is still alive has yet to give its hash of a cutover.

@@ -33,6 +33,9 @@ type stop struct {
 
 func (s stop) length() time.Duration { return s.to.Sub(s.from) }
 
+// noFault stands for the fault of an ordered reboot.
+const noFault = -1
+
 type outage struct {
 	stop
 	cause report.Cause
@@ -43,8 +46,14 @@ func (c *checker) checkStops() (outages []outage) {
 	stops := slices.Concat(c.gaps(), c.stalls, c.diskWaits())
 	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
 
+	var orders []outage // which excuse a user's wait, and are not reported
+	defer func() { outages = append(outages, orders...) }()
 	var reported clock.Time // stops that begin before this are part of a violation already
 	for _, s := range stops {
+		if s.rebooted && c.rebooting(min(s.from.Add(silence), s.to)) && c.rebooting(s.to) {
+			orders = append(orders, outage{stop: s, fault: noFault})
+			continue
+		}
 		if s.length() > Limit || s.rebooted {
 			if o, ok := c.explain(s); ok {
 				outages = merge(outages, o)

@@ -105,7 +105,7 @@ func (u *User) Saw(at clock.Time, p []byte) {
 	}
 }
 
-// Ended notes that the connection, or its dialing, has failed.
+// Ended notes that the connection, or its dialing, has failed. With no error, the user has hung up.
 func (u *User) Ended(at clock.Time, err error) {
 	c := u.current()
 	for _, k := range c.pending {
@@ -116,6 +116,9 @@ func (u *User) Ended(at clock.Time, err error) {
 
 // Seen returns how many bytes of output have come.
 func (u *User) Seen() int64 { return u.seen }
+
+// Open reports whether there is a connection, or its dialing, that has not ended.
+func (u *User) Open() bool { return len(u.connections) > 0 && u.current().ended == never }
 
 // Waiting reports whether an answer is still to be expected.
 func (u *User) Waiting() bool {

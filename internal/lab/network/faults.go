@@ -197,9 +197,8 @@ func (n *Network) links() []Conditions {
 	for i, s := range n.sites {
 		links[i] = s.link
 		for _, limit := range s.limits {
-			links[i].Mbit = min(links[i].Mbit, limit)
+			links[i] = links[i].AtMost(limit)
 		}
-		links[i].OtherMbit *= links[i].Mbit / s.link.Mbit
 	}
 	return links
 }

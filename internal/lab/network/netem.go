@@ -24,11 +24,15 @@ func (k netem) available() bool {
 }
 
 func (k netem) apply(links []Conditions) error {
-	return k.onUplinks(func(device string, site int) string { return qdiscs(device, links[site]) })
+	return k.onUplinks(func(up, down string, site int) string {
+		return qdiscs(up, links[site]) + qdiscs(down, links[site].Down())
+	})
 }
 
 func (k netem) lift() error {
-	return k.onUplinks(func(device string, _ int) string { return "qdisc del dev " + device + " root\n" })
+	return k.onUplinks(func(up, down string, _ int) string {
+		return "qdisc del dev " + up + " root\nqdisc del dev " + down + " root\n"
+	})
 }
 
 // qdiscs returns the commands that shape what a device sends, with three qdiscs in a row. The first
@@ -50,11 +54,10 @@ func qdiscs(device string, l Conditions) string {
 		replace + fmt.Sprintf(" parent 2:1 handle 3: tbf rate %.0fbps burst %.0f limit %.0f\n", rate, burst, frame+rate*l.Queue.Seconds())
 }
 
-func (k netem) onUplinks(commands func(device string, site int) string) error {
+func (k netem) onUplinks(commands func(up, down string, site int) string) error {
 	var script strings.Builder
 	for i, s := range k.network.sites {
-		script.WriteString(commands(s.device("up"), i))
-		script.WriteString(commands(s.device("down"), i))
+		script.WriteString(commands(s.device("up"), s.device("down"), i))
 	}
 	return k.tc(script.String())
 }

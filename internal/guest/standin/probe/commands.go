@@ -58,6 +58,11 @@ func (o *Observer) Churn(ctx context.Context, name string, memoryPercent, overla
 	return o.await(ctx, name, workload.Job{MemoryPercent: memoryPercent, OverlayPercent: overlayPercent})
 }
 
+// Patch has a desktop write a patch, and waits as Churn does.
+func (o *Observer) Patch(ctx context.Context, name string, p workload.Patch) error {
+	return o.await(ctx, name, workload.Job{Patch: p})
+}
+
 // ReadBack stops a desktop's disk writes, until the next SetProfile, and has it read every block
 // that it has ever written, in any boot. It waits as Churn does, and returns after those reads
 // have all been handled as Sent and Answered events.

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/guest/standin/workload"
@@ -21,6 +22,7 @@ func (o *Observer) Spread(name string, s workload.Spread) error {
 	}
 	var full bool
 	_, err := o.command(name, func(d *desktop) {
+		d.spreads = slices.DeleteFunc(d.spreads, func(s startedSpread) bool { return time.Since(s.at) >= s.Over })
 		if full = len(d.spreadsInForce()) == workload.MaxSpreads; !full {
 			d.jobs++
 			s.ID = d.jobs

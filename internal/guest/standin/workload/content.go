@@ -29,6 +29,7 @@ const (
 	streamOverlay
 	streamMemory
 	streamDisk
+	streamPatch
 )
 
 // Base fills dst with the base image's blocks from first on: text, and no two alike.

@@ -165,6 +165,8 @@ func (w *Workload) continueJob() *Batch {
 	case t == nil:
 	case t.Slots.left() > 0:
 		return w.rewriteSlots(&t.Slots, t.Slots.left())
+	case t.Patch.left() > 0:
+		return w.writePatch(t.Patch)
 	case t.ReadBack && t.Read < d.Used:
 		requests, next := d.Layout.runs(t.Read, d.Used)
 		return &Batch{requests, func() error { t.Read = next; return nil }}

@@ -7,12 +7,14 @@ type Job struct {
 	ID             uint64  // higher than that of any earlier job of the desktop
 	MemoryPercent  float64 // of pages, to rewrite from the profile's rewrite_mix
 	OverlayPercent float64 // of overlay blocks, to rewrite from its overlay_mix
+	Patch          Patch   `cbor:",omitzero"`
 	ReadBack       bool    // then read every block that the desktop has ever written
 }
 
 // A task is a job under way.
 type task struct {
 	Pages, Slots pass
+	Patch        *patching `cbor:",omitempty"`
 	ReadBack     bool
 	Read         int // slots read back
 }
@@ -42,6 +44,9 @@ func (w *Workload) Take(job Job) {
 	w.s.JobID = job.ID
 	w.s.Task = &task{ReadBack: job.ReadBack}
 	w.s.Task.Pages, w.s.Task.Slots = w.newPasses(job.MemoryPercent, job.OverlayPercent)
+	if job.Patch.Blocks > 0 && w.s.Disk.Layout.slots() > firstSlot {
+		w.s.Task.Patch = &patching{Patch: job.Patch, First: below(&w.s.Disk.Source, job.Patch.Blocks)}
+	}
 	if job.ReadBack {
 		w.s.Spreads = nil // their writes would come after the reads
 	}
@@ -58,7 +63,7 @@ func (w *Workload) newPasses(memoryPercent, overlayPercent float64) (pages, slot
 // Finished returns the ID of the job that has just been completed, once, and otherwise zero.
 func (w *Workload) Finished() uint64 {
 	t := w.s.Task
-	if t == nil || t.Pages.left() > 0 || t.Slots.left() > 0 || t.ReadBack && t.Read < w.s.Disk.Used {
+	if t == nil || t.Pages.left() > 0 || t.Slots.left() > 0 || t.Patch.left() > 0 || t.ReadBack && t.Read < w.s.Disk.Used {
 		return 0
 	}
 	w.s.Task = nil

@@ -120,7 +120,7 @@ func (w *Workload) check() error {
 	ok = ok && ascending(0, s.Memory.Lent, w.pages-firstPage-1) && ascending(0, disk.Sought, disk.Layout.Blocks/ExtentBlocks) &&
 		(disk.Lent == 0 || disk.Sought > 0 && disk.Used == 0 && disk.Lent > 0 || ascending(firstSlot, disk.Lent, disk.Used-ExtentBlocks))
 	if t := s.Task; ok && t != nil {
-		ok = t.Pages.within(w.pages-firstPage) && t.Slots.within(max(disk.Used-firstSlot, 0)) && t.Read >= 0
+		ok = t.Pages.within(w.pages-firstPage) && t.Slots.within(max(disk.Used-firstSlot, 0)) && t.Read >= 0 && t.Patch.valid()
 	}
 	for _, spread := range s.Spreads {
 		ok = ok && spread.fits(w.pages-firstPage, max(disk.Used-firstSlot, 0))

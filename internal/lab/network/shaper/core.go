@@ -46,6 +46,7 @@ func newCore(links []Conditions, seed uint64) *core {
 		for _, s := range []*sharedLane{&c.up[site], &c.down[site]} {
 			s.lane = lane{link: link, random: rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))}
 		}
+		c.down[site].lane.link = link.Down()
 	}
 	return c
 }
@@ -55,7 +56,7 @@ func (c *core) now() time.Duration { return time.Since(c.epoch) }
 func (c *core) set(links []Conditions) {
 	for site, link := range links {
 		c.up[site].set(link)
-		c.down[site].set(link)
+		c.down[site].set(link.Down())
 	}
 }
 

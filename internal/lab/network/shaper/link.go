@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -15,6 +16,7 @@ const maxBurst = 10 * time.Millisecond
 // Conditions describe a site's uplink. Every field applies to each direction by itself.
 type Conditions struct {
 	Mbit        float64       // rate, counting whole IP packets
+	DownMbit    float64       // the rate towards the site, if that is another
 	Queue       time.Duration // a packet that finds a longer backlog is dropped
 	Delay       time.Duration // one way, between the site and the core
 	Jitter      time.Duration // the delay varies uniformly by up to this much either way, but packets keep their order
@@ -23,13 +25,28 @@ type Conditions struct {
 	OtherMbit   float64       // steady traffic from other tenants, which shares the queue
 }
 
+// Down returns the conditions of the direction towards the site.
+func (l Conditions) Down() Conditions {
+	l.Mbit, l.DownMbit = cmp.Or(l.DownMbit, l.Mbit), 0
+	return l
+}
+
+// AtMost returns the link with neither direction above a rate. Other tenants keep their share of the slower.
+func (l Conditions) AtMost(mbit float64) Conditions {
+	slower := min(l.Mbit, l.Down().Mbit)
+	l.Mbit, l.DownMbit, l.OtherMbit = min(l.Mbit, mbit), min(l.DownMbit, mbit), l.OtherMbit*(min(slower, mbit)/slower)
+	return l
+}
+
 // Check says why no link can be like l, if none can.
 func (l Conditions) Check() error {
 	switch {
 	case !(l.Mbit > 0):
 		return fmt.Errorf("a rate of %v Mbit/s is not above zero", l.Mbit)
-	case !(l.OtherMbit >= 0 && l.OtherMbit < l.Mbit):
-		return fmt.Errorf("other traffic of %v Mbit/s is not from zero to under the link's %v", l.OtherMbit, l.Mbit)
+	case !(l.DownMbit >= 0):
+		return fmt.Errorf("a rate of %v Mbit/s towards the site is negative", l.DownMbit)
+	case !(l.OtherMbit >= 0 && l.OtherMbit < min(l.Mbit, l.Down().Mbit)):
+		return fmt.Errorf("other traffic of %v Mbit/s is not from zero to under the link's %v", l.OtherMbit, min(l.Mbit, l.Down().Mbit))
 	case min(l.Queue, l.Delay, l.Jitter) < 0:
 		return fmt.Errorf("one of queue %v, delay %v and jitter %v is negative", l.Queue, l.Delay, l.Jitter)
 	case !(l.LossPercent >= 0 && l.LossPercent <= 100):
