@@ -99,7 +99,7 @@ published = "0s"`, 0)
 
 func TestAUserAsksAgainUntilTheyLeave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		result, _ := playFake(t, commuter+`office = "refuses"`, 0)
+		result, _ := playFake(t, strings.Replace(commuter, "17h", "16h57m", 1)+`office = "refuses"`, 0) // between two requests
 		require.Len(t, result.Moves, 90, "once a second, for nine hours")
 		require.Nil(t, result.Trips[0].Wait)
 		require.Equal(t, new(report.Millis(0)), result.Trips[1].Wait)
