@@ -141,9 +141,10 @@ func (r *remote) setShaped(shaped bool) error {
 // inject has the operator's program begin a fault, and end it even after Ctrl-C.
 func (r *remote) inject(s strike) (testbed.Undo, error) {
 	args := []string{string(s.Kind), s.String()}
-	if s.Kind == scenario.SlowLink {
+	switch s.Kind {
+	case scenario.SlowLink:
 		args = append(args, fmt.Sprint(s.Mbit))
-	} else if s.Kind == scenario.SlowDisk {
+	case scenario.SlowDisk:
 		args = append(args, fmt.Sprint(s.Sync.Milliseconds()))
 	}
 	undo := sync.OnceValue(func() error {
