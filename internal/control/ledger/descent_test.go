@@ -26,9 +26,9 @@ func TestOnlyACheckpointThatTheDiskDescendsFromMayGo(t *testing.T) {
 	first := Lineage{}.Fork(1, startOf(1))
 	restored, undone := first.Fork(2, written(1, 5)), first.Fork(3, written(1, 5))
 	resident := func(h History) *Desktop { return &Desktop{Presence: Resident, Epoch: 9, History: h} }
-	away := &Desktop{Presence: Away, Traced: 2, History: History{Lineage: restored}}
+	away := &Desktop{Presence: Away, Remains: Remains{Traced: 2}, History: History{Lineage: restored}}
 	marks := Resumptions{{Reach{"a", written(1, 5)}, 2}}
-	recovering := &Desktop{Presence: Away, Recovery: &Recovery{Checkpoint: takenAt(first, written(1, 5))}}
+	recovering := &Desktop{Presence: Away, Remains: Remains{Recovery: &Recovery{Checkpoint: takenAt(first, written(1, 5))}}}
 	for name, c := range map[string]struct {
 		*Desktop
 		Checkpoint
@@ -59,7 +59,7 @@ func TestOnlyACheckpointThatTheDiskDescendsFromMayGo(t *testing.T) {
 // The standby's term has the epoch of the source, and an index of another ledger.
 func TestAPowerCutJustAfterAnArrivalUndoesNoCheckpointFromTheSource(t *testing.T) {
 	source := Lineage{}.Fork(1, startOf(1))
-	d := &Desktop{Presence: Resident, Epoch: 3, Landed: 2}
+	d := &Desktop{Presence: Resident, Epoch: 3, Remains: Remains{Landed: 2}}
 	d.Lineage = source.Fork(2, d.Reached(written(1, 1)))
 	require.False(t, d.Undid(takenAt(source, written(1, 900))))
 	require.True(t, d.Undid(takenAt(source, written(2, 1))))

@@ -36,6 +36,8 @@ const (
 
 // A Desktop is what a site knows of one name. A record is never removed, and
 // never changed once it is in a State: commands replace it with a changed copy.
+//
+// Its own fields say who owns the desktop, and the rest are grouped by subject. CBOR flattens the groups, so no two fields may share a name.
 type Desktop struct {
 	Name     string
 	Spec     Spec
@@ -51,23 +53,6 @@ type Desktop struct {
 	// Outranks takes Epoch's place in sightings while it is higher, to overrule those of a site that has been lost.
 	Outranks cluster.Epoch `cbor:",omitempty"`
 
-	// Unproven is the epoch in which the ledger had the desktop when the Review under way began. A later one elsewhere makes this a stale twin.
-	// Until that is ruled out it is Held: no other site is told of it or sent it, so that nothing done to it can harm the real one.
-	Unproven cluster.Epoch `cbor:",omitempty"`
-	Held     bool          `cbor:",omitempty"`
-
-	// Sole means that it is Deleted, by a site that knew it to have no twin (N6).
-	Sole bool `cbor:",omitempty"`
-
-	// Contested is the site of a twin from which nothing tells this desktop. Neither runs while that is among its Twins.
-	Contested cluster.Site `cbor:",omitempty"`
-
-	// Disowned means that it is this site's ledger that has forgotten the desktop, so that any of its nodes may have the disk.
-	Disowned bool `cbor:",omitempty"`
-
-	// Stale are those of Former whose copies the ledger had lost track of, and may hold writes that no other has. The slice is replaced, never changed.
-	Stale []cluster.Node `cbor:",omitempty"`
-
 	// Host alone writes to the replicas, in Term. It runs a Resident, and keeps
 	// the standby of a desktop that is Away. It is one of the Replicas.
 	Host cluster.Member
@@ -80,98 +65,20 @@ type Desktop struct {
 	// Replicas hold the disk. One counts as listed while its node is in the incarnation named.
 	Replicas []cluster.Member
 
-	// Joining is being filled, to take the place of Leaving or an empty place.
-	Joining, Leaving cluster.Node
-
-	// Former are the other nodes that have held the disk since Purged. The slice is replaced, never changed.
-	Former []cluster.Node `cbor:",omitempty"`
-
-	// Buried are the IDs of the name's earlier desktops that are known to have been erased, for a node that returns to an old folder. The slice is replaced, never changed.
-	// A snapshot by a node of protocol version 2 leaves them out, so nodes may differ in them, and no command may go by them.
-	Buried []string `cbor:",omitempty"`
-
-	// Purged is the epoch of the desktop's latest deletion that this site has acted on. No copy from before it is kept as a standby.
-	Purged cluster.Epoch `cbor:",omitempty"`
-
-	// Fed is the latest epoch in which a standby was begun or left here. An earlier deletion has been undone, and spares it.
-	Fed cluster.Epoch `cbor:",omitempty"`
-
-	// Shunned are nodes that are up but do not answer Host, so that others take their places.
-	// In a failover it is the last host, if that reached no other node. The slice is replaced, never changed.
-	Shunned []cluster.Node `cbor:",omitempty"`
-
-	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
-	Overhead int64 `cbor:",omitempty"`
-
-	// Heir is the replica at which memory is kept for a failover.
-	Heir cluster.Node `cbor:",omitempty"`
-
-	// Crowded means that Host has the disk, but lacks the memory or the emulator to boot Epoch.
-	Crowded bool `cbor:",omitempty"`
-
-	// Unlistings counts the times that a replica has reported the loss of its copy.
-	Unlistings uint64
-
-	// Floor is a position that is known to have been acknowledged. A disk that ends before it has lost writes.
-	Floor store.Position
-
-	// Salvage lets the next failover take the best disk that it can find. Only an operator sets it.
-	Salvage bool
-
-	// Leave does the same for one failover, and says which disks that may do without. It is replaced, never changed.
-	Leave Leave `cbor:",omitzero"`
-
-	// Landed is the epoch in which a Resident came from another site. Traced is that of the Lineage of a desktop that is Away.
-	Landed, Traced cluster.Epoch `cbor:",omitempty"`
-
-	// Salvaged is the latest epoch that such a failover began. A damaged copy from before may hold writes that no other has.
-	Salvaged cluster.Epoch `cbor:",omitempty"`
-
-	// Rot is a block of the host's copy that no other replica has supplied. Forfeited is an operator's leave to do without it.
-	Rot       store.RotError `cbor:",omitzero"`
-	Forfeited bool           `cbor:",omitempty"`
-
-	// Doubted is when a failover last chose a disk that may lack acknowledged writes, with no operator's leave.
-	Doubted time.Time `cbor:",omitzero"`
-
-	Holdup Holdup `cbor:",omitzero"`
-
 	// Stopped means that Epoch has a disk and no process.
 	Stopped bool
 
 	// Started means that Epoch has begun, so it must not be booted again.
 	Started bool
 
-	// Overlap, unless it is zero, is the epoch that followed the revocation of a host
-	// that may still be running. A boot must wait out a lease from when it first saw it.
-	Overlap cluster.Epoch
-
-	// Outage is the reboot under way, with its beginning in place of its end.
-	Outage Stall
-
 	Attempt *Attempt
 
-	// Recovery waits for the name's registrar. It is replaced, never changed.
-	Recovery *Recovery `cbor:",omitempty"`
-
-	// HandedOver is the latest change of user that this site has made or been told of.
-	HandedOver Revocation `cbor:",omitzero"`
-
-	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
-	UserUnproven cluster.Epoch `cbor:",omitempty"`
-
-	Departed Departed `cbor:",omitzero"` // replaced, never changed
-
-	// Worth is how likely a standby was to be used, when its desktop's host last said, at Valued.
-	Worth  float64
-	Valued time.Time
-
-	// Owed are the MOVED verdicts that their sources have not confirmed.
-	Owed []Owed
-
-	// Tell are the sites that have yet to confirm hearing of Site, Epoch and Presence.
-	Tell []cluster.Site
-
+	Staffing
+	Run
+	Integrity
+	Remains
+	Authenticity
+	Debts
 	History
 }
 

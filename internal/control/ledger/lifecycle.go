@@ -42,7 +42,7 @@ func (c Create) apply(t *txn) error {
 	if err := t.Receives(WholeSite); err != nil {
 		return err
 	}
-	trial := &Desktop{Spec: c.Spec, Overhead: t.overhead(c.Spec)}
+	trial := &Desktop{Spec: c.Spec, Run: Run{Overhead: t.overhead(c.Spec)}}
 	if err := t.place(trial, "", trial.memory(), t.storing(c.Spec, 0)); err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (c Grant) apply(t *txn) error {
 
 // become forgets the earlier desktop of this name, but not what its epochs need.
 func (d *Desktop) become(spec Spec) {
-	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Owed: d.Owed, Unlistings: d.Unlistings, Buried: d.Buried}
+	*d = Desktop{Name: d.Name, Spec: spec, Highest: d.Highest, Debts: Debts{Owed: d.Owed}, Staffing: Staffing{Unlistings: d.Unlistings}, Remains: Remains{Buried: d.Buried}}
 }
 
 // SetPower is an operator's start or stop of a desktop.

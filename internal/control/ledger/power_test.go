@@ -43,8 +43,8 @@ func TestOnlyARebootThatOverlapsAMoveCountsAgainstIt(t *testing.T) {
 		"during":             {Desktop{History: reboot(12, 15)}, true},
 		"across the arrival": {Desktop{History: reboot(19, 30)}, true},
 		"after":              {Desktop{History: reboot(21, 30)}, false},
-		"still under way":    {Desktop{Outage: Stall{Ended: at(19), Rebooted: true}}, true},
-		"a later one is":     {Desktop{Outage: Stall{Ended: at(21), Rebooted: true}}, false},
+		"still under way":    {Desktop{Run: Run{Outage: Stall{Ended: at(19), Rebooted: true}}}, true},
+		"a later one is":     {Desktop{Run: Run{Outage: Stall{Ended: at(21), Rebooted: true}}}, false},
 		"a mere stall":       {Desktop{History: History{Stalls: []Stall{{Ended: at(15)}}}}, false},
 	} {
 		_, counts := c.RebootDuring(move)

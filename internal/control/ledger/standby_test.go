@@ -81,7 +81,7 @@ func TestProspectsAreFewDistinctAndInOrder(t *testing.T) {
 
 func TestAStandbysWorthFadesButOutlastsALongWeekend(t *testing.T) {
 	for _, worth := range []float64{leastWorth, Likely, Hinted, Coming} {
-		d := &Desktop{Worth: worth, Valued: friday}
+		d := &Desktop{Remains: Remains{Worth: worth, Valued: friday}}
 		require.Equal(t, worth, d.WorthAt(friday.Add(-time.Hour)), "clocks differ")
 		last := worth
 		for hours := range time.Duration(1000) {

@@ -43,7 +43,7 @@ func TestTheSiteThatForgotADesktopNamesItsNodesThatAreAway(t *testing.T) {
 	state := ledger.NewState("a")
 	state.Nodes["a/1"], state.Nodes["a/2"] = ledger.Node{Health: ledger.Up}, ledger.Node{Health: ledger.Lost}
 	for disowned, want := range map[bool][]cluster.Node{true: {"a/3"}, false: nil} {
-		state.Desktops["al"] = &ledger.Desktop{Name: "al", Presence: ledger.Away, Site: ledger.Nowhere, Disowned: disowned}
+		state.Desktops["al"] = &ledger.Desktop{Name: "al", Presence: ledger.Away, Site: ledger.Nowhere, Authenticity: ledger.Authenticity{Disowned: disowned}}
 		seen := Reports(state, []cluster.Node{"a/1", "a/2", "a/3"}, nil, []string{"al"})
 		require.Equal(t, want, seen[0].Absent)
 	}

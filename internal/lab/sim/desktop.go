@@ -184,6 +184,9 @@ func (d *desktop) read(p *process, content []store.Block) {
 // observe notes a record that a daemon has applied.
 func (w *world) observe(by *daemon, rec *ledger.Desktop) {
 	w.traceRecord(by, rec)
+	if part := brokenPart(rec); part != "" {
+		w.failf("the record of %s on %s breaks the invariant of its %s: %+v", rec.Name, by.node, part, *rec)
+	}
 	d, index := w.byID[rec.Spec.ID], by.agent.State().Index
 	if d != nil {
 		d.goesBack(by)

@@ -13,7 +13,7 @@ func TestTheLikeliestLargeStandbysAreLoadedWhileTheyFit(t *testing.T) {
 	const gib = 1 << 30
 	now := time.Now()
 	kept := func(name string, memory int64, worth float64, age time.Duration) *ledger.Desktop {
-		return &ledger.Desktop{Name: name, Spec: ledger.Spec{MemoryBytes: memory}, Worth: worth, Valued: now.Add(-age)}
+		return &ledger.Desktop{Name: name, Spec: ledger.Spec{MemoryBytes: memory}, Remains: ledger.Remains{Worth: worth, Valued: now.Add(-age)}}
 	}
 	loaded := func(spare int64) (names []string) {
 		for _, d := range worthLoading([]*ledger.Desktop{

@@ -125,7 +125,7 @@ func newLAN(t *testing.T, nodes ...cluster.Node) *lan {
 
 // place tells the shelves of a record whose host and heir are the first two replicas.
 func (l *lan) place(presence ledger.Presence, moveTo cluster.Node, replicas ...cluster.Node) {
-	d := &ledger.Desktop{Name: "ann", Spec: spec, Presence: presence, Host: cluster.Member{Node: replicas[0]}, Heir: replicas[1]}
+	d := &ledger.Desktop{Name: "ann", Spec: spec, Presence: presence, Host: cluster.Member{Node: replicas[0]}, Staffing: ledger.Staffing{Heir: replicas[1]}}
 	if d.Standbys = []cluster.Site{"b"}; moveTo != "" {
 		d.Moves = []ledger.Move{{To: "a", ToNode: moveTo}}
 	}
