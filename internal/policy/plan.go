@@ -67,19 +67,21 @@ func (p *plan) offerAhead(flows []*entry) {
 		if p.full() || !p.uplink.CopyAhead {
 			return
 		}
-		p.offer(e)
+		if e.attended || !p.uncalled(e) { // most of a long queue has nothing, and gets nothing
+			p.offer(e)
+		}
 	}
 }
 
 func (p *plan) offer(e *entry) {
 	rate := p.rateFor(e)
 	p.answer(e, rate)
-	p.left -= min(rate, e.use())
 	switch {
 	case rate == 0:
 	case e.Limit == 0:
 		*e.peer.called.in(p.seq)++
 	default:
+		p.left -= min(rate, e.use())
 		takeSession(e.end.sessions.in(p.seq), e)
 	}
 	if e.Class == CutoverClass || e.Class == MoveClass {
@@ -96,6 +98,9 @@ func takeSession(taken *int64, e *entry) bool {
 	return free
 }
 
+// uncalled reports whether the flow's other end will take enough earlier flows first.
+func (p *plan) uncalled(e *entry) bool { return e.Limit == 0 && *e.peer.called.in(p.seq) >= mostLanes }
+
 func (p *plan) rateFor(e *entry) int64 {
 	queued := e.Class >= MoveClass
 	switch {
@@ -108,8 +113,8 @@ func (p *plan) rateFor(e *entry) int64 {
 		return p.level
 	case p.full():
 		return 0
-	case queued && e.Limit == 0 && *e.peer.called.in(p.seq) >= mostLanes:
-		return 0 // its other end will take earlier flows first
+	case queued && p.uncalled(e):
+		return 0
 	case queued && e.Session && *e.end.sessions.in(p.seq) >= mostSessions:
 		return 0
 	}

@@ -77,15 +77,15 @@ type entry struct {
 	Demand
 	peer     *peer
 	end      *end
+	attended bool
+	asked    bool   // it has yet to be answered
+	planned  uint64 // the latest plan that has dealt with it
+	rank     rank
+	waited   time.Duration // as of the latest plan
 	heard    clock.Time
 	grant    Grant      // the last sent
 	sent     clock.Time // when that was
 	offered  clock.Time // when it last rose from nothing
-	asked    bool       // it has yet to be answered
-	attended bool
-	planned  uint64 // the latest plan that has dealt with it
-	rank     rank
-	waited   time.Duration // as of the latest plan
 }
 
 // Take notes a demand, unless it is out of date or makes no sense.

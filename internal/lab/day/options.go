@@ -16,7 +16,7 @@ import (
 const MostDays = 366
 
 // DefaultStep is that of a calendar with over mostUnstepped commuters. journal/month-simulator.md compares others.
-const DefaultStep, mostUnstepped = 250 * time.Millisecond, 2000
+const DefaultStep, mostUnstepped = 500 * time.Millisecond, 2000
 
 const shortestStep, longestStep = 10 * time.Millisecond, 10 * time.Second
 

@@ -182,22 +182,26 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 	for tier := range choices {
 		choices[tier], bytes[tier], pages[tier] = s.choices[tier*len(st.pools):][:len(st.pools)], s.replica.still, s.replica.still/textBytes
 	}
-	var tiers [histories]policy.Tier
-	for i := range st.pools {
-		p := &st.pools[i]
-		var lacking [policy.Fleeting]float64
-		for k := range histories {
-			if i == 0 || k%levels == levels-1 { // the other levels are alike in all pools
-				tiers[k] = s.refresh.Tier(max(p.seen(k%levels)-1, 0)*faded, k >= levels)
-			}
-			missing := positive(p.bytes[k] - s.replica.holds[i][k])
-			for tier := tiers[k]; tier < policy.Fleeting; tier++ {
-				choices[tier][i] |= 1 << k
-				lacking[tier] += missing
-			}
+	var low [policy.Fleeting + 1]uint16 // the histories of each tier, but for the last levels, which differ between pools
+	for k := range histories {
+		if level := k % levels; level < levels-1 {
+			low[s.tierOf(float64(level), k, faded)] |= 1 << k
 		}
-		for tier, n := range lacking {
-			bytes[tier], pages[tier] = bytes[tier]+n, pages[tier]+n/p.perPage
+	}
+	for i := range st.pools {
+		p, chosen, held := &st.pools[i], low, &s.replica.holds[i]
+		for _, k := range [...]int{levels - 1, histories - 1} {
+			chosen[s.tierOf(max(levels-1, p.changes), k, faded)] |= 1 << k
+		}
+		var through uint16
+		var lacking, lackingPages float64
+		for tier := range choices {
+			if chosen[tier] != 0 {
+				through |= chosen[tier]
+				lacking = p.lack(held, through)
+				lackingPages = lacking / p.perPage
+			}
+			choices[tier][i], bytes[tier], pages[tier] = through, bytes[tier]+lacking, pages[tier]+lackingPages
 		}
 	}
 	var before policy.Amount
@@ -206,6 +210,11 @@ func (s *sender) sort() (choices [policy.Fleeting]choice, lack policy.Lack) {
 		before = policy.Amount{Pages: int(pages[tier]), Bytes: int64(bytes[tier])}
 	}
 	return choices, lack
+}
+
+// tierOf sorts the pages of a history, in which scans have seen so many changes.
+func (s *sender) tierOf(seen float64, history int, faded float64) policy.Tier {
+	return s.refresh.Tier(positive(seen-1)*faded, history >= levels)
 }
 
 // typical returns the history of a page that has changed so many times at a steady gap, and is halfway to its next change.

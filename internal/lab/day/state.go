@@ -33,6 +33,19 @@ type pool struct {
 
 	bytes   byHistory
 	changes float64 // that scans have seen, on average
+
+	lastReplaced, lastTouched poisson
+}
+
+// A poisson remembers its last answer, since most scans come at even gaps.
+type poisson struct{ mean, any float64 }
+
+// chance returns that of at least one event, if so many are expected.
+func (p *poisson) chance(mean float64) float64 {
+	if mean != p.mean {
+		*p = poisson{mean, -math.Expm1(-mean)}
+	}
+	return p.any
 }
 
 // A state is a desktop's memory and disk, and what each site's copy holds of them.
@@ -73,14 +86,17 @@ func (s *state) advance(now clock.Time) {
 	}
 	for i := range s.pools {
 		p := &s.pools[i]
-		spread := max(min(now, p.until).Sub(s.at), 0).Seconds()
-		replaced := -math.Expm1(-p.replaced*elapsed - p.spread*spread)
+		var spread float64
+		if p.until > s.at {
+			spread = min(now, p.until).Sub(s.at).Seconds()
+		}
+		replaced := p.lastReplaced.chance(p.replaced*elapsed + p.spread*spread)
 		first := replaced
 		if p.born > 0 && p.bytes[0] > 0 {
 			first = min(p.born*spread/p.bytes[0], 1)
 		}
 		if replaced > 0 || first > 0 || p.touched > 0 {
-			s.change(i, first, replaced, -math.Expm1(-p.touched*elapsed))
+			s.change(i, first, replaced, p.lastTouched.chance(p.touched*elapsed))
 		}
 		if i == memoryPool && s.overwrites {
 			s.overwrite(replaced)
@@ -182,14 +198,6 @@ func (s *state) copyAt(at *site, whole bulk) *replica {
 	return r
 }
 
-// seen returns how many changes scans have seen in the pages of a level.
-func (p *pool) seen(level int) float64 {
-	if level == levels-1 {
-		return max(float64(level), p.changes)
-	}
-	return float64(level)
-}
-
 // gap returns the mean time between two changes of a page.
 func (p *pool) gap() time.Duration {
 	return time.Duration(min(1/(p.replaced+p.touched), 1e9) * float64(time.Second))
@@ -205,14 +213,19 @@ func (s *state) lack(r *replica, c choice) (bytes, pages float64) {
 	bytes, pages = r.still, r.still/textBytes
 	for i := range s.pools {
 		p := &s.pools[i]
-		var lacking float64
-		for chosen := c.of(i); chosen != 0; chosen &= chosen - 1 {
-			k := bits.TrailingZeros16(chosen)
-			lacking += positive(p.bytes[k] - r.holds[i][k])
-		}
+		lacking := p.lack(&r.holds[i], c.of(i))
 		bytes, pages = bytes+lacking, pages+lacking/p.perPage
 	}
 	return bytes, pages
+}
+
+// lack returns the bytes of some histories that are not held.
+func (p *pool) lack(held *byHistory, chosen uint16) (bytes float64) {
+	for ; chosen != 0; chosen &= chosen - 1 {
+		k := bits.TrailingZeros16(chosen)
+		bytes += positive(p.bytes[k] - held[k])
+	}
+	return bytes
 }
 
 // positive is quicker than max, which minds NaNs and the sign of zero.

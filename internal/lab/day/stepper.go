@@ -11,7 +11,7 @@ import (
 )
 
 // shards is how many parts a stepped world's desktops are in, and its schedulers too. It is fixed, so that results do not depend on the cores.
-const shards = 16
+const shards = 24
 
 // planWithin is how soon a scheduler plans after news that should change no grant at once.
 const planWithin = 2 * time.Second
