@@ -64,6 +64,16 @@ func TestImportsPointDownTheTable(t *testing.T) {
 	}))
 }
 
+func TestThePageNamesEveryPackageOfTheControlPlane(t *testing.T) {
+	page, err := os.ReadFile("../docs/architecture.md")
+	require.NoError(t, err)
+	packages, err := os.ReadDir("control")
+	require.NoError(t, err)
+	for _, pkg := range packages {
+		assert.Regexp(t, "`"+pkg.Name()+"[`.]", string(page))
+	}
+}
+
 // A simulation can stand in for a node only while these take the time and all else that they know as arguments.
 func TestDecisionsHaveNoClockSocketOrGoroutine(t *testing.T) {
 	var files []string

@@ -11,5 +11,5 @@
 **Cost.** During an upgrade such a move is refused sooner than one from an upgraded host.
 The refusal at first said that the move "waits", and so did the manual. `audit run --old` still reports it as a violation, which it is of the promise that such a site takes moves.
 
-**Test.** `TestASenderOfTheLastReleaseDoesNotWaitForEverForAThirdReplica` in move/receive.
-`TestASiteWithADeadNodeTakesMovesFromTheLastRelease` in lab/sim is expected to fail, since such a move still does not arrive.
+**Status** gone with protocol version 2, which no node talks to any more. The refusal and both of its tests were deleted.
+A source whose ledger is still below version 3 offers no pair, and times its own wait: `TestAMoveFromALedgerThatCannotPairWaitsForAThirdReplicaAndSaysWhy`.

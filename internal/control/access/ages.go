@@ -63,7 +63,7 @@ func (g *Guard) followAges(d *ledger.Desktop) {
 
 // fetchAges waits a little first, which keeps its messages out of a move's freeze.
 func (g *Guard) fetchAges(ids []pki.TokenID, from cluster.Site) {
-	if g.node.State().Guarded() && slices.ContainsFunc(ids, g.lacksAge) {
+	if slices.ContainsFunc(ids, g.lacksAge) {
 		g.node.Loop.After(ageWait, func() { g.learnAges(ids, []cluster.Site{from}, func() {}) })
 	}
 }

@@ -111,7 +111,7 @@ func (r *report) believe() {
 	switch {
 	case r.node.State().Guarded() && r.proof != cluster.Proof{}:
 		c = ledger.LoseSilentSite{Site: r.about, Look: r.daemon.Look(), Proof: r.proof}
-	case r.node.Roster.Emptied(r.about) && (r.node.State().Guarded() || !r.node.State().WaitsFor(r.about)): // also in a new ledger, which is in the first version
+	case r.node.Roster.Emptied(r.about) && (r.node.State().Guarded() || !r.node.State().WaitsFor(r.about)): // an older ledger would end its doubts at once
 		c = ledger.LoseSite{Site: r.about}
 	case r.node.State().MayHearOf(r.about):
 		c = ledger.LoseSite{Site: r.about, Hearsay: true}

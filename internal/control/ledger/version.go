@@ -83,7 +83,7 @@ func (s *State) admits(version int) error {
 		}
 	}
 	slices.Sort(behind)
-	return fmt.Errorf("this %w: it is part of protocol version %d, and %s is in %d until these have started on that: %v", ErrTooNew, version, s.Site, s.Version, behind)
+	return fmt.Errorf("this %w: it is part of protocol version %d, and %s is in %d until these have started on that, or been declared lost: %v", ErrTooNew, version, s.Site, s.Version, behind)
 }
 
 // followable says why this daemon cannot follow the ledger, if it cannot.

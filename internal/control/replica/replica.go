@@ -71,9 +71,6 @@ type Config struct {
 	// MayWrite reports whether the ledger, as this node has it, lets the member write in the term.
 	MayWrite func(cluster.Member, store.Term) bool
 
-	// MaySpill reports whether the node's next daemon is sure to read spills.
-	MaySpill func() bool
-
 	// Leaving reports whether the desktop is paused for a move, which waits for the writes in flight.
 	Leaving func() bool
 

@@ -177,7 +177,7 @@ func (r *Replica) spillAfterPosition(after store.Position) spill {
 // spill raises Held to the end of the queue, if it can.
 func (r *Replica) spill() {
 	// Writes that the disk has refused are spilled only to let the desktop leave.
-	if r.spilling || r.err != nil && (!r.resting || r.damaged || !r.cfg.Leaving()) || r.lastPosition() == r.Held() || !r.hasSpillRoom() || !r.cfg.MaySpill() {
+	if r.spilling || r.err != nil && (!r.resting || r.damaged || !r.cfg.Leaving()) || r.lastPosition() == r.Held() || !r.hasSpillRoom() {
 		return
 	}
 	file := spillFile{after: r.Held(), last: r.lastPosition()}

@@ -15,12 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-const (
-	retryProposal = 200 * time.Millisecond
-
-	// spillsSince is the version of the ledger from which no node can go back to a release that ignores spills.
-	spillsSince = 2
-)
+const retryProposal = 200 * time.Millisecond
 
 // A desktop is this node's part in one desktop.
 type desktop struct {
@@ -126,11 +121,10 @@ func (d *desktop) openReplica(dir, spillDir, markPath string) *replica.Replica {
 		Unlist: func(done func(error)) { d.agent.Propose(ledger.Unlist{Name: d.name}, done) }, Dispensable: d.dispensable,
 		Hosted:  d.record.HostedBy(d.agent.cfg.Self) || d.record.Attempt.Inbound() && d.record.Attempt.To == d.agent.cfg.Self.Node,
 		Marked:  d.marked(),
-		Excuses: func() bool { return d.agent.ledger.Guarded() && !d.othersLive() },
+		Excuses: func() bool { return !d.othersLive() },
 		Room:    &d.agent.diskRoom, Resident: func() bool { return d.record.Presence == ledger.Resident },
-		Moving:   d.awaited,
-		Leaving:  func() bool { return d.departure != nil && d.departure.frozen },
-		MaySpill: func() bool { return d.agent.ledger.Version >= spillsSince },
+		Moving:  d.awaited,
+		Leaving: func() bool { return d.departure != nil && d.departure.frozen },
 		MayWrite: func(m cluster.Member, term store.Term) bool {
 			return d.held.Fits() && d.record.MayWrite(m, term)
 		},
