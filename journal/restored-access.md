@@ -22,11 +22,11 @@ Either registrar leaks only if the one that answers first had missed the order, 
 
 Revocations are now read with the roll, page by page, and the asker records only those that it lacks. That also ends the entry that every other site wrote to owe them all again. A version 3 site still sends them afterwards.
 
-**What it costs.** After a power cut that takes the WAN too, users wait for it or for an operator. With the WAN up they wait for one roll, which is read while their desktops boot.
+**What it costs.** After a power cut that takes the WAN too, users wait for it or for an operator. With the WAN up they wait for one roll, which is read while their desktops wait to boot. In the simulation, with four sites 80 ms apart and a roll of one page, the way was open 2.0 to 2.5 s before the boot in each of 40 seeds. Each further 128 names or revocations take a round trip and an entry, and that has not been measured at scale.
 `--not-restored` lets them in, but is refused once the ledger is known to be old, as after `site recover`. A site that is cut off and recovered would then have had no way to let anyone in, so a token that is issued during the review works at once.
 
 **Operators.** Refusing every credential would lock out the person who has to say that it was a power cut, just when the WAN is down. So a node refuses only the calls that open a desktop or let someone in, until it has pulled the roster from any node of another site. It tries that when such a call comes, so nothing runs in the background.
-A revoked admin can still say `--not-restored`, in the history and under their own name. That is refused where the replicas' files are copies, which covers a restore by files but not a snapshot of whole disks. Closing it needs proof that the operator is at the machine, which has not been built.
+A revoked admin can still say `--not-restored`, in the history and under their own name. That is refused where the replicas' files are copies, which covers a restore by files but not a snapshot of whole disks. A node that was expelled since the backup is believed too, until any other site's node is heard. Closing these needs proof that the operator is at the machine, which has not been built.
 
 **What has no fix.** If every site that knew of an order is restored, as in a cluster of one, nothing remembers it.
 
