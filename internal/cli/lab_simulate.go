@@ -29,7 +29,7 @@ links are byte counts. It shows who would be on time, and checks no promise. See
 	flags.Float64Var(&o.RecurringPercent, "recurring-percent", 0, "make `PERCENT` of the churn recur, in phases without moves")
 	flags.Float64Var(&o.WrongHints, "wrong-hints", 0, "give a mean of `N` wrong hints before each move")
 	flags.Float64Var(&o.ScreenKbitS, "screen-kbit-s", 0, "send a screen of `RATE` to each user who waits")
-	step := flags.Duration("step", 0, fmt.Sprintf("plan a calendar's links every `TIME`, on many cores, or with 0 at each change (default %v for large calendars)", day.DefaultStep))
+	step := flags.Duration("step", 0, fmt.Sprintf("plan a calendar's links every `TIME`, on many cores, or with 0 at every demand (default %v for large calendars)", day.DefaultStep))
 	return reporting(cmd, func(cmd *cobra.Command, s *scenario.Scenario) (*labreport.Report, error) {
 		if flags.Changed("step") {
 			o.Step = step

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -145,11 +146,14 @@ func weightOf(precedents []precedent) (total float64) {
 
 // precedents looks at the same time on each day of the last week, and on this day of the week before that.
 // That needs no time zone and no calendar: a weekend is whatever this user did a week ago.
-func (r *Routine) precedents(now time.Time, scale Scale) (found []precedent) {
-	for _, days := range [...]DayTime{1, 2, 3, 4, 5, 6, 7, 14} {
+func (r *Routine) precedents(now time.Time, scale Scale) []precedent {
+	ago, late := [...]DayTime{1, 2, 3, 4, 5, 6, 7, 14}, scale.Clock(lateBy)
+	found := make([]precedent, 0, len(ago))
+	for _, days := range ago {
 		then := now.Add(-scale.Clock(days * Day))
-		i, _ := slices.BinarySearchFunc(r.Trips, then.Add(-scale.Clock(lateBy)), func(t Trip, at time.Time) int { return t.Asked.Compare(at) })
-		for i < len(r.Trips) && r.Trips[i].From != r.Site && r.Trips[i].Asked.Before(then.Add(scale.Clock(lateBy))) {
+		from, until := then.Add(-late), then.Add(late)
+		i := sort.Search(len(r.Trips), func(i int) bool { return !r.Trips[i].Asked.Before(from) })
+		for i < len(r.Trips) && r.Trips[i].From != r.Site && r.Trips[i].Asked.Before(until) {
 			i++ // it had just come, or was about to
 		}
 		if i == len(r.Trips) || r.Trips[i].From != r.Site || i == 0 && r.Trips[0].Asked.Sub(then) > scale.Clock(Day) {

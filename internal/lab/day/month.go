@@ -43,7 +43,8 @@ func newMonth(s *scenario.Scenario, size float64, o Options, result *report.Repo
 		users: make([]*user, len(t.People)), runs: make([][]calendar.Run, len(t.People)), moves: make([][]report.Move, len(t.People)), causes: map[tripKey]cause{},
 	}
 	m.began, m.outages = m.now, newOutages(m)
-	if step := o.stepFor(t); step > 0 {
+	var step time.Duration
+	if step, m.terse = o.pace(t); step > 0 {
 		m.stepper = newStepper(m.world, t, step)
 	}
 	for _, site := range s.Sites {

@@ -42,9 +42,9 @@ func (s *sender) move(r *request) {
 func (s *sender) show() {
 	switch w := s.world; {
 	case s.desktop.screen == 0:
-		w.close(w.now, s.users)
+		w.close(s.users)
 	case !s.users.open:
-		w.want(w.now, s.users, policy.Need{Class: policy.UserClass, Floor: s.desktop.screen}, w.now)
+		w.want(s.users, policy.Need{Class: policy.UserClass, Floor: s.desktop.screen}, w.now)
 		s.users.send(w.now, math.MaxInt64)
 		s.users.most = s.desktop.screen
 	}
@@ -74,7 +74,7 @@ func (m *migration) next() {
 	}
 	need := m.policy.Need(int64(bytes))
 	need.Screen = s.desktop.screen
-	w.want(w.now, s.flow, need, s.request.asked)
+	w.want(s.flow, need, s.request.asked)
 	switch action {
 	case policy.SendRound:
 		m.answered = 0

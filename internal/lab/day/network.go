@@ -48,7 +48,9 @@ type scheduler struct {
 	schedule policy.Schedule
 	stale    bool // it must plan again
 
-	meter meter // of a world that is no shard
+	// Of a world that is no shard.
+	meter meter
+	soon  timer
 
 	desk int        // that plans for it, in a stepped world
 	due  clock.Time // when that must, at the latest, unless zero
@@ -63,6 +65,7 @@ type meter struct {
 // A network carries flows' demands and grants. They are never lost, and take no time unless it is a shard's.
 type network struct {
 	shard *shard // or nil
+	terse bool   // its flows are
 
 	flows   []*flow // in the order of their numbers
 	touched []*flow // whose claims may have news
@@ -87,29 +90,30 @@ type flow struct {
 	told    float64    // as of the last demand
 	changed func()     // is called when the rate or soon has changed
 
+	terseFlow
 	steppedFlow
 }
 
-func (n *network) newFlow(from, to *site, ends [2]int, changed func()) *flow {
-	f := &flow{from: from, to: to, changed: changed, meters: [2]*meter{n.meterOf(&from.up), n.meterOf(&to.down)}}
-	number := len(n.flows)
-	if n.shard != nil {
-		number = number*shards + n.shard.index
+func (w *world) newFlow(from, to *site, ends [2]int, changed func()) *flow {
+	f := &flow{from: from, to: to, changed: changed, meters: [2]*meter{w.meterOf(&from.up), w.meterOf(&to.down)}}
+	number := len(w.flows)
+	if w.shard != nil {
+		number = number*shards + w.shard.index
 	}
 	f.claim = policy.Claim{ID: policy.FlowID{Node: from.nodes[ends[0]%len(from.nodes)], Number: uint64(number)}, Reliable: true}
 	f.claim.Redirect(to.nodes[ends[1]%len(to.nodes)])
-	n.flows = append(n.flows, f)
+	w.flows = append(w.flows, f)
 	return f
 }
 
-func (n *network) meterOf(d *direction) *meter {
-	if n.shard == nil {
+func (w *world) meterOf(d *direction) *meter {
+	if w.shard == nil {
 		return &d.meter
 	}
-	if n.shard.meters[d] == nil {
-		n.shard.meters[d] = &meter{}
+	if w.shard.meters[d] == nil {
+		w.shard.meters[d] = &meter{}
 	}
-	return n.shard.meters[d]
+	return w.shard.meters[d]
 }
 
 func (f *flow) roundTrip() time.Duration { return 2 * (f.from.delay + f.to.delay) }
@@ -120,24 +124,24 @@ func (f *flow) warmUp() time.Duration {
 	return time.Duration(float64(f.roundTrip()) * max(doublings-1, 0))
 }
 
-func (n *network) want(now clock.Time, f *flow, need policy.Need, since clock.Time) {
+func (w *world) want(f *flow, need policy.Need, since clock.Time) {
 	f.open = true
-	f.wants = f.claim.Want(now, need, since) || f.wants
-	n.touch(f)
+	f.wants = f.claim.Want(w.now, need, since) || f.wants
+	w.touch(f)
 }
 
-func (n *network) touch(f *flow) {
+func (w *world) touch(f *flow) {
 	if !f.touched {
-		f.touched, n.touched = true, append(n.touched, f)
+		f.touched, w.touched = true, append(w.touched, f)
 	}
 }
 
-func (n *network) close(now clock.Time, f *flow) {
+func (w *world) close(f *flow) {
 	if f.open {
-		f.send(now, 0)
-		n.tell(now, f, true)
+		f.send(w.now, 0)
+		w.tell(f, true)
 		f.reports.stop()
-		f.open, f.soon, f.steppedFlow = false, false, steppedFlow{}
+		f.open, f.soon, f.terseFlow, f.steppedFlow = false, false, terseFlow{}, steppedFlow{}
 		f.claim.Reset()
 		f.setRate(0)
 	}
@@ -182,53 +186,60 @@ func (f *flow) setRate(rate int64) {
 	f.rate = rate
 }
 
-func (n *network) tell(now clock.Time, f *flow, done bool) {
-	f.progress(now)
-	up, down, _ := f.claim.Tell(now, policy.Unhindered, done)
+func (w *world) tell(f *flow, done bool) {
+	f.progress(w.now)
+	up, down, _ := f.claim.Tell(w.now, policy.Unhindered, done)
 	f.told = f.left
-	if n.shard != nil {
-		n.shard.post(f, up, down)
+	w.post(&f.from.up, &up, f.ends[0].hears(&up, f.wants))
+	w.post(&f.to.down, &down, f.ends[1].hears(&down, f.wants))
+	f.wants = false
+}
+
+// post gives a scheduler a demand, if there is one, and has it plan.
+func (w *world) post(d *direction, demand *policy.Demand, u urgency) {
+	if w.shard != nil {
+		w.shard.send(d, demand, u)
 		return
 	}
-	f.from.up.schedule.Take(now, up)
-	f.to.down.schedule.Take(now, down)
-	n.replan(&f.from.up)
-	n.replan(&f.to.down)
+	if demand != nil {
+		d.schedule.Take(w.now, *demand)
+	}
+	switch {
+	case d.stale:
+	case u == planNow || !w.terse:
+		d.stale, w.stale = true, append(w.stale, d)
+	case u == planSoon && d.soon.events == nil:
+		d.soon.set(w, planWithin, func() { w.post(d, nil, planNow) })
+	}
 }
 
 // replan has a direction planned again, though no demand has changed.
-func (n *network) replan(d *direction) {
-	if n.shard != nil {
-		n.shard.send(letter{to: d, urgency: planSoon})
-	} else if !d.stale {
-		d.stale, n.stale = true, append(n.stale, d)
-	}
-}
+func (w *world) replan(d *direction) { w.post(d, nil, planSoon) }
 
 // settle exchanges demands and grants until nobody has news, and then tells each flow whose rate has changed.
 // A shard leaves that to its next step.
-func (n *network) settle(now clock.Time) {
-	for n.shard == nil && (len(n.touched) > 0 || len(n.stale) > 0) {
+func (w *world) settle() {
+	for w.shard == nil && (len(w.touched) > 0 || len(w.stale) > 0) {
 		for exchange := range mostExchanges {
-			for _, f := range n.touched {
-				if f.open && f.claim.Due(now) <= now {
-					n.tell(now, f, false)
+			for _, f := range w.touched {
+				if f.open && (w.terse && f.mustTell() || !w.terse && f.claim.Due(w.now) <= w.now) {
+					w.tell(f, false)
 				}
 			}
 			if exchange == 0 {
-				n.report(now)
+				w.report()
 			}
-			if !n.plan(now) {
+			if !w.plan() {
 				break
 			}
 		}
-		touched := n.touched
-		n.touched, n.spare = n.spare[:0], touched
+		touched := w.touched
+		w.touched, w.spare = w.spare[:0], touched
 		for _, f := range touched {
 			f.touched = false
 		}
 		for _, f := range touched {
-			f.heed(now)
+			f.heed(w.now)
 		}
 	}
 }
@@ -244,29 +255,30 @@ func (f *flow) heed(now clock.Time) {
 }
 
 // report stands for the demands that a sending flow repeats: it tells the schedulers that are about to plan of any real progress.
-func (n *network) report(now clock.Time) {
-	for _, d := range n.stale {
+func (w *world) report() {
+	for _, d := range w.stale {
 		for _, f := range d.meter.sending {
-			if f.progress(now); f.most == 0 && f.left < f.told*0.9 {
-				n.tell(now, f, false)
+			if f.progress(w.now); f.most == 0 && f.left < f.told*0.9 {
+				w.tell(f, false)
 			}
 		}
 	}
 }
 
 // plan reports whether there was any schedule to plan.
-func (n *network) plan(now clock.Time) bool {
-	for _, d := range n.stale {
+func (w *world) plan() bool {
+	for _, d := range w.stale {
 		d.stale = false
-		n.grants = d.schedule.AppendPlan(n.grants[:0], now, d.uplink)
-		for _, g := range n.grants {
-			f := n.flows[g.Flow.Number]
-			f.claim.Granted(now, d.site.nodes[0], g)
-			n.touch(f)
+		d.soon.stop()
+		w.grants = d.schedule.AppendPlan(w.grants[:0], w.now, d.uplink)
+		for i := range w.grants {
+			f := w.flows[w.grants[i].Flow.Number]
+			f.granted(w.now, &w.grants[i])
+			w.touch(f)
 		}
 	}
-	planned := len(n.stale) > 0
-	n.stale = n.stale[:0]
+	planned := len(w.stale) > 0
+	w.stale = w.stale[:0]
 	return planned
 }
 

@@ -35,7 +35,7 @@ type Options struct {
 	// Those that are not zero replace the scenario's own keys. Recurring churn is only in phases without moves.
 	RecurringPercent, WrongHints, ScreenKbitS float64
 
-	// Step, unless it is nil, says how often a calendar's schedulers plan. At zero they do so at each demand.
+	// Step, unless it is nil, says how often a calendar's schedulers plan. At zero they hear every demand and plan at each, as for phases.
 	Step *time.Duration
 }
 
@@ -77,10 +77,13 @@ func (o Options) check(s *scenario.Scenario) error {
 	return nil
 }
 
-// stepFor steps a calendar that has too many commuters for one core. One that is sped up needs finer time than steps give.
-func (o Options) stepFor(t *calendar.Timeline) time.Duration {
+// pace returns a calendar's step, and whether its flows are terse. One that is sped up is short, and needs finer time than either gives.
+func (o Options) pace(t *calendar.Timeline) (step time.Duration, terse bool) {
 	if o.Step != nil {
-		return *o.Step
+		return *o.Step, *o.Step > 0
+	}
+	if t.TimeScale > 1 {
+		return 0, false
 	}
 	var commuters int
 	for _, g := range t.Groups {
@@ -88,10 +91,10 @@ func (o Options) stepFor(t *calendar.Timeline) time.Duration {
 			commuters += g.Count
 		}
 	}
-	if commuters > mostUnstepped && t.TimeScale <= 1 {
-		return DefaultStep
+	if commuters > mostUnstepped {
+		return DefaultStep, true
 	}
-	return 0
+	return 0, true
 }
 
 // apply changes the scenario, and returns the factor for desktops' sizes.

@@ -55,14 +55,14 @@ func newSender(d *desktop, to *site) *sender {
 func (s *sender) stop() {
 	s.hangUp()
 	s.look.stop()
-	s.world.close(s.world.now, s.users)
+	s.world.close(s.users)
 	s.prospect, s.request = nil, nil
 }
 
 func (s *sender) hangUp() {
 	s.endRound()
 	s.step.stop()
-	s.world.close(s.world.now, s.flow)
+	s.world.close(s.flow)
 	s.session = closed
 	s.refresh.Closed()
 }
@@ -160,7 +160,7 @@ func (s *sender) lookAhead() {
 		s.rest()
 		return
 	}
-	w.want(w.now, s.flow, bid.Need, w.now)
+	w.want(s.flow, bid.Need, w.now)
 	s.lookIn(s.refresh.NextLook().Sub(w.wall()))
 	s.startRound(&round{bytes: float64(bid.Need.Bytes), choice: choices[bid.Through], done: func() {
 		s.refresh.Confirmed(w.wall())

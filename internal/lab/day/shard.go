@@ -13,9 +13,6 @@ const reportEvery = 2 * time.Second
 //
 // Its desktops act at their exact times, and only demands and grants wait for a step's end. That is half a step too late on average,
 // so a flow makes up half a step of each change in its rate. A link then carries as much as if plans took no time.
-//
-// A real flow also repeats each offer of one scheduler to the other, and on a busy link most are withdrawn before they matter.
-// A shard's flow tells of an offer only while the other scheduler is offering something too.
 type shard struct {
 	world   *world
 	index   int
@@ -28,17 +25,9 @@ type shard struct {
 
 // A steppedFlow is what only a shard keeps of a flow.
 type steppedFlow struct {
-	ends    [2]flowEnd // up, then down
-	wants   bool       // something new, of which it has yet to tell
-	size    float64    // the bytes that it last began to send
+	size    float64 // the bytes that it last began to send
 	lead    time.Duration
 	reports timer
-}
-
-// A flowEnd is what has passed between a flow and one of its schedulers.
-type flowEnd struct {
-	answered     bool
-	offer, limit int64
 }
 
 func newShard(whole *world, index int, step time.Duration) *shard {
@@ -49,12 +38,7 @@ func newShard(whole *world, index int, step time.Duration) *shard {
 
 func (s *shard) receive(g *policy.Grant) {
 	f := s.world.flows[g.Flow.Number/shards]
-	end, site := &f.ends[0], f.from
-	if g.Down {
-		end, site = &f.ends[1], f.to
-	}
-	end.answered, end.offer = true, g.Rate
-	f.claim.Granted(s.world.now, site.nodes[0], *g)
+	f.granted(s.world.now, g)
 	s.granted = append(s.granted, f)
 }
 
@@ -73,7 +57,7 @@ func (s *shard) play() {
 	w.runUntil(w.now.Add(s.step), func() bool { return true })
 	for _, f := range w.touched {
 		if f.touched = false; f.open && f.mustTell() {
-			w.tell(w.now, f, false)
+			w.tell(f, false)
 		}
 	}
 	w.touched = w.touched[:0]
@@ -98,7 +82,7 @@ func (s *shard) reportLater(f *flow) {
 	w := s.world
 	f.reports.set(w, reportEvery, func() {
 		if f.progress(w.now); f.left < f.told*0.9 {
-			w.tell(w.now, f, false)
+			w.tell(f, false)
 		}
 		s.reportLater(f)
 	})
@@ -116,30 +100,10 @@ func (f *flow) spend(d time.Duration) time.Duration {
 	return d
 }
 
-func (f *flow) mustTell() bool {
-	up, down := &f.ends[0], &f.ends[1]
-	return f.wants || down.answered && up.misled(down.offer) || up.answered && down.misled(up.offer)
-}
-
-// misled reports whether the scheduler has made an offer on the strength of a limit that no longer holds.
-func (e *flowEnd) misled(limit int64) bool {
-	const part = 4 // as for a claim's news
-	return e.offer > 0 && max(e.limit, limit)-min(e.limit, limit) > min(e.limit, limit)/part
-}
-
-// post sends a flow's two demands, and says how soon each needs a plan.
-func (s *shard) post(f *flow, up, down policy.Demand) {
-	for i, l := range [...]letter{{to: &f.from.up, demand: up}, {to: &f.to.down, demand: down}} {
-		switch end := &f.ends[i]; {
-		case !end.answered || end.misled(l.demand.Limit) || end.offer > 0 && (l.demand.Done || f.wants):
-			l.urgency = planNow
-		case f.wants:
-			l.urgency = planSoon
-		}
-		f.ends[i].limit = l.demand.Limit
-		s.send(l)
+func (s *shard) send(to *direction, demand *policy.Demand, u urgency) {
+	l := letter{to: to, urgency: u}
+	if demand != nil {
+		l.demand = *demand
 	}
-	f.wants = false
+	s.letters[to.desk] = append(s.letters[to.desk], l)
 }
-
-func (s *shard) send(l letter) { s.letters[l.to.desk] = append(s.letters[l.to.desk], l) }

@@ -13,9 +13,6 @@ import (
 // shards is how many parts a stepped world's desktops are in, and its schedulers too. It is fixed, so that results do not depend on the cores.
 const shards = 24
 
-// planWithin is how soon a scheduler plans after news that should change no grant at once.
-const planWithin = 2 * time.Second
-
 // A stepper plays a large world on many cores. Demands that take no time would tie all sites together, so it holds them until the end of a step.
 // Each step has two halves, whose parts run side by side: the desks plan, and then the shards take their grants and play their desktops' events.
 // Between steps nothing runs, and anything may be changed.
@@ -40,14 +37,6 @@ type letter struct {
 	demand  policy.Demand
 	urgency urgency
 }
-
-type urgency uint8
-
-const (
-	noPlan urgency = iota
-	planSoon
-	planNow
-)
 
 func newStepper(w *world, t *calendar.Timeline, step time.Duration) *stepper {
 	s := &stepper{step: step, world: w}

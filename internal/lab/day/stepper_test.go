@@ -14,28 +14,29 @@ import (
 )
 
 // crowdedMorning is more than town's link can carry, with screens, first visits and faults.
-func crowdedMorning(t *testing.T, step time.Duration) *report.Report {
+func crowdedMorning(t *testing.T, step *time.Duration) *report.Report {
 	s := parse(t, `{kind = "kill", target = "home-1", at = "7h50m"}, {kind = "isolate-site", target = "home-2", at = "8h", for = "12m"}`,
 		`length = "24h"`, "begins = 'Mon 7:00'\nlength = '2h'", `name = "home"`, "name = 'home'\ncount = 3", "count = 3", "count = 350",
 		`arrive = "8h"`, "arrive = ['7h30m', '8h30m']\nfirst_visit_percent = 5",
 		"dirty_mib_s = 0", "dirty_mib_s = 1\nscreen_kbit_s = 500\nchurn_idle.overlay_percent = [0, 99]")
-	return simulate(t, s, Options{Step: &step})
+	return simulate(t, s, Options{Step: step})
 }
 
 func TestStepsGiveTheSameReportOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	alone := crowdedMorning(t, time.Second)
+	alone := crowdedMorning(t, new(time.Second))
 	runtime.GOMAXPROCS(4)
-	require.Equal(t, alone, crowdedMorning(t, time.Second))
+	require.Equal(t, alone, crowdedMorning(t, new(time.Second)))
 }
 
-func TestStepsHardlyChangeTheAnswer(t *testing.T) {
+func TestStepsAndTerseFlowsHardlyChangeTheAnswer(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	exact, stepped := crowdedMorning(t, 0), crowdedMorning(t, DefaultStep)
-	t.Log(exact.Punctuality(nil), stepped.Punctuality(nil))
+	exact := crowdedMorning(t, new(time.Duration(0)))
 	require.Less(t, exact.Punctuality(nil).Percent(), 90.0)
-	require.InDelta(t, exact.Punctuality(nil).Percent(), stepped.Punctuality(nil).Percent(), 2)
-	require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(stepped)/float64(stepped.Phases[0].Length), 0.01)
+	for _, r := range []*report.Report{crowdedMorning(t, nil), crowdedMorning(t, new(DefaultStep))} {
+		require.InDelta(t, exact.Punctuality(nil).Percent(), r.Punctuality(nil).Percent(), 2)
+		require.InEpsilon(t, inbound(exact)/float64(exact.Phases[0].Length), inbound(r)/float64(r.Phases[0].Length), 0.01)
+	}
 }
 
 func TestTimersFireInOrderUnlessTheyAreStoppedOrSetAgain(t *testing.T) {

@@ -41,7 +41,7 @@ func (w *world) after(d time.Duration, do func()) { new(timer).set(w, d, do) }
 
 // runUntil plays the events up to a time, and then any more that it takes for done to hold.
 func (w *world) runUntil(end clock.Time, done func() bool) {
-	for w.settle(w.now); len(w.events) > 0 && (w.events[0].at <= end || !done()); w.settle(w.now) {
+	for w.settle(); len(w.events) > 0 && (w.events[0].at <= end || !done()); w.settle() {
 		e := w.events[0]
 		e.timer.stop()
 		w.now = e.at
