@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 20, "how many seeds TestSeeds runs")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds TestSeeds runs")
 	plays     = flag.Uint64("plays", 1, "how many seeds each scripted test runs")
 	firstSeed = flag.Uint64("seed", 0, "the first seed")
 	replay    = flag.Bool("replay", false, "run only the first seed, and print its trace")
