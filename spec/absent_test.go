@@ -19,3 +19,17 @@ func TestNoRuleGoesOnWithTwoCopiesOfWhichOneHasRebooted(t *testing.T) {
 		t.Run(c.name, c.in(absent))
 	}
 }
+
+func TestANoteLetsAVoterThatStoppedCleanlyGoOnWithOneOther(t *testing.T) { holds(t, absent, "NOTE=1") }
+
+func TestANoteNeedsEachOfItsRules(t *testing.T) {
+	for _, c := range []counterexample{
+		{"the position need not match", "NOTE=2", "3"},
+		{"it outlasts its use", "NOTE=3", "3"},
+		{"both others get one", "NOTE=4", "3"},
+		{"one that comes late is kept", "NOTE=5", "3"},
+		{"a daemon that merely restarts does not ask its holder", "NOTE=6", "3"},
+	} {
+		t.Run(c.name, c.in(absent))
+	}
+}

@@ -1,6 +1,6 @@
 # A cutover in doubt pauses its desktop without limit
 
-**Status** open. No fix is possible.
+**Status** a limit. No fix is possible.
 
 **Found by** the review of cf2d4c0. The documents have always said so.
 
@@ -24,4 +24,4 @@ The model shows the same of this protocol: with "a timeout resumes the source" i
 
 **What narrows it.** The proof leaves one message's flight, which is RELEASE's. The window is a round trip, since a source that has READY cannot know that a cut has begun behind it. A replica that hears RELEASE late polls at once, so the desktop runs soon after a path heals. The stop is listed as a stall, and `status` has an alarm while it lasts.
 
-**Test.** `TestOpenACutoverInDoubtKeepsTheFreezeShort` in the simulation, which is expected to fail.
+**Test.** `TestACutoverInDoubtWaitsForAPath` in the simulation.

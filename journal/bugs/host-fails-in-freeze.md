@@ -1,6 +1,6 @@
 # A fault at the old or the new host inside the freeze stretches it
 
-**Status** open. No fix is known that keeps one owner.
+**Status** a limit. No fix is known that keeps one owner.
 
 **Found by** the review of cf2d4c0.
 
@@ -20,4 +20,4 @@ But the guest may have run and answered users without writing its disk, so they 
 
 **What narrows it.** A daemon that is told to stop finishes its cutovers first, one that has lately stood still begins none, and a new daemon settles its predecessor's attempt at once (M9, S1). A destination that fails before it asks for OPEN costs under 500 ms, and so does [the only peer of two replicas](../pairs.md).
 
-**Test.** `TestOpenAHostThatFailsInTheFreezeKeepsItShort` in the simulation, which is expected to fail.
+**Test.** `TestAHostThatStopsInTheFreezeIsWaitedFor` in the simulation.

@@ -1,6 +1,6 @@
 # With a node of three down, a running desktop does not move inside its site
 
-**Status** open, as the cost of [two-replica-freeze](two-replica-freeze.md).
+**Status** a limit, as the cost of [two-replica-freeze](two-replica-freeze.md).
 
 **Found by** a tester.
 
@@ -11,4 +11,4 @@
 **Why it stays.** [The rules for a pair](../pairs.md) end such a freeze by an entry in the source's ledger. Here that ledger has two voters up, so the entry would wait for the same slow disk.
 Resuming without the entry is the first rule that the model rejected there.
 
-**Test.** `TestARunningDesktopMovesInsideASiteWithANodeDown` in the simulation, which is expected to fail.
+**Test.** `TestAMoveInsideASiteWaitsForItsThirdNode` in the simulation.

@@ -6,7 +6,7 @@
 
 **Cause.** Rule L3: a node that has rebooted may have an old disk, so it hears from both other voters before it votes.
 
-**Status** open. No fix keeps both "No lost write" with one old disk and this case. Take A, which has rebooted, B, and C, which is silent.
+**Status** fixed for planned reboots, and a limit after a crash. There no fix keeps both "No lost write" with one old disk and this case. Take A, which has rebooted, B, and C, which is silent.
 In one history A's disk is current. In the other, A and C committed an entry while B was cut off, and A's disk then went back. A and B hold the same bytes in both, so whatever goes on in the first loses the entry in the second.
 
 | What was considered | Why not |
@@ -22,4 +22,16 @@ It was also tried in code: a voter with a log went on after 2 s with a majority'
 
 A site of four or more gives a dead voter's place to another node, after which a reboot costs nothing.
 
-**Test.** `TestASiteGoesOnWhenAVoterRebootsWhileAnotherIsDown`, expected to fail.
+**Planned reboots.** A voter that stops cleanly can tell B where its log ends, which is the byte that tells the two histories apart (L6). The model holds in 121,322 states, and gives a counterexample without each of five parts:
+
+| Without | The history |
+|---|---|
+| The match of positions | The disk has gone back |
+| One use only, and one holder only | A returns, commits with C, and goes back to a snapshot from while it was off. B, cut off meanwhile, still has its note |
+| A ticket, which each census voids | The same, with a note that was delayed |
+| Asking the holder after a mere restart of the daemon | The same, since a daemon that is told to stop cannot know whether its machine will reboot |
+
+The last was missing from the first design, and makes a restart depend on the holder. So a note is left only while the other voter is down, when the holder is needed for a quorum anyway.
+Notes are kept in memory, so a site whose two remaining nodes reboot together still waits. Replicas leave none: a desktop whose host was not drained waits under Q1.
+
+**Test.** `TestASiteGoesOnAfterAPlannedRebootWhileAVoterIsDown`, `TestANoteDoesNotVouchForAnOlderDisk` and `TestANoteIsVoidOnceItsWriterHasStartedAgain`. `TestAVoterThatCrashesWhileAnotherIsDownWaitsForThatOne` shows the limit.

@@ -32,6 +32,8 @@ type Standing struct {
 
 	Ancestry lineage.Log `cbor:",omitzero"`
 
+	Note *reach `cbor:",omitempty"` // that the asker left as it stopped
+
 	log *logImage
 }
 
@@ -68,7 +70,7 @@ func (m *Member) answer(to cluster.Node, q Census) {
 	log := m.log.export()
 	m.answering[to] = now.Add(time.Duration(len(log.snapshot.GetData())) * time.Second / answerRate)
 	_, newest := m.cfg.Machine.Versions()
-	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Newest: newest, Ancestry: m.ancestry()})
+	m.cfg.Send(to, Standing{Nonce: q.Nonce, Leader: m.Leader(), Log: log.records(), Leased: now < m.leased, Newest: newest, Ancestry: m.ancestry(), Note: m.noteFor(to, q.Nonce)})
 }
 
 func (m *Member) count(from cluster.Node, s *Standing) {
@@ -88,7 +90,10 @@ func (m *Member) count(from cluster.Node, s *Standing) {
 		return
 	}
 	m.census.answers[from] = s
-	if m.raft == nil && len(m.Awaited()) == 0 && !m.Bereft() {
+	if m.raft == nil && m.vouches(from, s) {
+		m.census = nil
+		m.resume()
+	} else if m.raft == nil && len(m.Awaited()) == 0 && !m.Bereft() {
 		_, newest := m.cfg.Machine.Versions()
 		m.alike = !slices.ContainsFunc(m.cfg.Founders, func(node cluster.Node) bool {
 			s := m.census.answers[node]
@@ -186,6 +191,9 @@ func (m *Member) toFollow() *logImage {
 func (m *Member) Awaited() []cluster.Node {
 	if m.census == nil || m.raft != nil {
 		return nil
+	}
+	if m.cfg.Intact && m.holder != "" {
+		return []cluster.Node{m.holder}
 	}
 	log, leader := m.newest()
 	ids := log.voters()

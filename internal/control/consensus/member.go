@@ -131,6 +131,10 @@ type Member struct {
 	answering map[cluster.Node]clock.Time // until when the last answer to each node's census may be on its way
 	behind    map[cluster.Node]bool       // voters that have lacked a committed entry since the last lease
 
+	notes  map[cluster.Node]note // of other voters
+	holder cluster.Node          // of the last daemon's note, until this member is admitted
+	leave  *leave                // once it stops
+
 	conf       *pb.ConfState
 	applied    uint64
 	lead       uint64
@@ -156,7 +160,8 @@ type Member struct {
 func Open(cfg Config) (*Member, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, snapshotEvery)
 	m := &Member{cfg: cfg, id: raftID(cfg.Self), nonce: cfg.Rand.Uint64(), names: map[uint64]cluster.Node{}, answering: map[cluster.Node]clock.Time{}}
-	m.behind = map[cluster.Node]bool{}
+	m.behind, m.notes = map[cluster.Node]bool{}, map[cluster.Node]note{}
+	m.holder = m.readHolder()
 	m.learn(cfg.Site)
 	log, found, err := openStorage(cfg)
 	if err != nil {
@@ -212,7 +217,7 @@ func (m *Member) Start() {
 	if m.forming() {
 		return
 	}
-	if m.cfg.Intact {
+	if m.cfg.Intact && m.holder == "" {
 		m.resume()
 	} else {
 		m.census = &census{answers: map[cluster.Node]*Standing{}}
@@ -237,6 +242,9 @@ func (m *Member) resume() {
 }
 
 func (m *Member) run(log *logImage) {
+	if m.holder != "" {
+		m.holder, _ = "", m.cfg.MarkFS.Remove(m.holderPath()) // if it stays, the next daemon asks again
+	}
 	m.restore(log.snapshot)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: m.id, Storage: m.log.memory, Applied: m.applied, AsyncStorageWrites: true,
@@ -290,7 +298,7 @@ func (m *Member) Submit(entry []byte) {
 
 // Receive takes one of this package's messages from a node of the site.
 func (m *Member) Receive(from cluster.Node, msg any) {
-	if m.forming() {
+	if _, ticket := msg.(Ticket); m.forming() || m.leave != nil && !ticket {
 		return
 	}
 	switch msg := msg.(type) {
@@ -304,6 +312,10 @@ func (m *Member) Receive(from cluster.Node, msg any) {
 		m.count(from, &msg)
 	case Reset:
 		m.reset(from, msg)
+	case Leaving:
+		m.hold(from, msg)
+	case Ticket:
+		m.ticketCame(from, msg)
 	}
 }
 

@@ -305,7 +305,7 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		}
 	case directory.NotLost:
 		a.standing.Answered(msg)
-	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset:
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:
 		if local {
 			a.survey.heard(from)
 			if a.joined == 0 {

@@ -16,7 +16,7 @@ import (
 
 // Messages are all that agents send to each other.
 var Messages = wire.NewUnion(map[byte]any{
-	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{}, 5: consensus.Outlived{},
+	1: consensus.Raft{}, 2: consensus.Census{}, 3: consensus.Standing{}, 4: consensus.Reset{}, 5: consensus.Outlived{}, 195: consensus.Leaving{}, 196: consensus.Ticket{},
 
 	10: replica.Probe{}, 11: replica.Probed{}, 12: replica.Append{}, 13: replica.Appended{},
 	14: replica.Broken{}, 15: replica.Fetch{}, 16: replica.Fetched{}, 17: replica.Busy{}, 18: replica.Ask{}, 19: replica.Told{},
@@ -50,7 +50,7 @@ var Messages = wire.NewUnion(map[byte]any{
 // So does a heartbeat: among datagrams it could wait behind users' screens, and a node that holds its lease be taken for dead.
 func Lane(msg any) wan.Lane {
 	switch msg.(type) {
-	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, Heartbeat:
+	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket, Heartbeat:
 		return wan.Control
 	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part:
 		return wan.Bulk

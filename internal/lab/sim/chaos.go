@@ -214,6 +214,7 @@ func (w *world) strike(n *node, backups map[*node]*memfs.FS) *fault {
 		func() *fault { return n.slowDisk(5 * time.Second) },
 		func() *fault { return n.failSyncs(pick(w, 0.3, 1)) },
 		n.hangDisk, n.repair,
+		func() *fault { return n.shutDown(pick(w, n.crash, n.crashDaemon)) },
 		func() *fault { return n.loseWAN(way, n) },
 		func() *fault {
 			other := n.anyNeighbour()

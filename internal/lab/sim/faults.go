@@ -56,6 +56,32 @@ func (n *node) crashDaemon() *fault {
 	return n.w.begin(fmt.Sprintf("the daemon of %s crashes", n), n.startDaemon, n)
 }
 
+// shutDown stops the daemon as a service manager would, and then begins a fault: a crash stands for the machine's reboot.
+func (n *node) shutDown(then func() *fault) *fault {
+	var next *fault
+	d, healed := n.daemon, false
+	f := n.w.begin(fmt.Sprintf("%s is shut down", n), func() {
+		if healed = true; next != nil {
+			next.heal()
+		}
+	}, n)
+	if d != nil {
+		d.post(func() {
+			if healed {
+				return
+			}
+			d.agent.TakeLeave(func() {
+				n.w.after(0, func() {
+					if next = then(); healed {
+						next.heal()
+					}
+				})
+			})
+		})
+	}
+	return f
+}
+
 // pause stops the machine with all its processes.
 func (n *node) pause() *fault {
 	defer n.freeze(true)
