@@ -105,7 +105,7 @@ type (
 		Wait  string      // what would hold a move up
 	}
 
-	// Working says that the welcome will take longer, as it does while a layer is fetched.
+	// Working says that an answer will take longer, as while a layer is fetched or cores are short. Before protocol version 4 it may come only before a welcome.
 	Working struct{}
 
 	// Redirect ends the session.

@@ -125,6 +125,8 @@ func (in *intake) feed(ctx context.Context, pages codec.Batch, urgent bool) erro
 		in.feeds <- struct{}{}
 		defer func() { <-in.feeds }()
 	}
+	in.effort.rest() // a disk that hangs is not waited for
+	defer in.effort.begin()
 	for part := range slices.Chunk(blocks, feedBlocks) {
 		if err := in.Site.Wait(ctx, func(done func(error)) { in.Site.Agent.Feed(in.name, in.term, part, done) }); err != nil {
 			return err

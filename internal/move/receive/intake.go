@@ -53,6 +53,7 @@ type intake struct {
 	release func() // the standby
 	loader  *preload.Loader
 	steps   sequence
+	effort  effort
 	stepped atomic.Bool // a step has come, so the sender knows what the copy holds
 	arrived bool
 	counted bool // among the receiver's inbound
@@ -182,7 +183,7 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 
 // open checks the layers, and takes the standby's memory.
 func (in *intake) open(ctx context.Context) (err error) {
-	defer in.reassure()()
+	defer reassure(func() bool { return true }, in.write)()
 	in.image, err = in.Depot.Image(ctx, in.hello.Spec.Layers, in.from.Site())
 	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) || errors.Is(err, image.ErrTooLarge) {
 		return protocol.Refuse("%s cannot get the desktop's image: %v", in.Self, err)
@@ -198,20 +199,6 @@ func (in *intake) open(ctx context.Context) (err error) {
 		in.standby.Lost() // the welcome tells the sender of all that was lost before
 	}
 	return err
-}
-
-// reassure tells the sender that an answer is coming, until stop is called.
-func (in *intake) reassure() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var telling sync.WaitGroup
-	telling.Go(func() {
-		for clock.Sleep(ctx, protocol.SilentAtMost/4) == nil && in.write(protocol.Working{}) == nil { //nolint:revive // the condition does the work
-		}
-	})
-	return func() {
-		cancel()
-		telling.Wait()
-	}
 }
 
 // follow does what the sender says, until bye.
@@ -235,16 +222,23 @@ func (in *intake) follow(ctx context.Context) error {
 			}
 		}
 	})
+	if in.conn.Version() >= ledger.Version4 {
+		defer reassure(in.effort.slow, in.write)()
+	}
 	for {
 		var err error
+		in.effort.rest()
 		select {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case st := <-in.express:
+			in.effort.begin()
 			err = in.takeExpress(ctx, st)
 		case <-in.loader.Ready():
+			in.effort.begin()
 			err = in.finishLoad(ctx)
 		case r := <-stream:
+			in.effort.begin()
 			switch frame := r.frame.(type) {
 			case protocol.Bye:
 				return nil

@@ -54,7 +54,6 @@ func (in *intake) reload(ctx context.Context) error {
 	if in.loader == nil || !in.loader.Spent {
 		return nil
 	}
-	defer in.reassure()()
 	in.loader.Discard()
 	in.loader = preload.NewLoader(in.Config, in.name, in.hello.Spec, in.standby)
 	select {

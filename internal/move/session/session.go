@@ -41,6 +41,7 @@ type Session struct {
 	cancel  context.CancelCauseFunc
 	detach  func() bool // keeps the stream open past that
 	answers chan any
+	working chan struct{}      // the receiver has said so
 	queue   chan func() []byte // gives each step's frame, once it is encoded
 	news    chan struct{}      // a step has been encoded, written or applied
 	loaded  chan struct{}      // closed once the receiver has loaded the memory
@@ -59,7 +60,7 @@ type Session struct {
 }
 
 func newSession(ctx context.Context, streams *Streams, st *stream, flow *uplink.Flow) *Session {
-	s := &Session{streams: streams, stream: st, flow: flow, answers: make(chan any, 1), queue: make(chan func() []byte, mostQueued), news: make(chan struct{}, 1), loaded: make(chan struct{})}
+	s := &Session{streams: streams, stream: st, flow: flow, answers: make(chan any, 1), working: make(chan struct{}, 1), queue: make(chan func() []byte, mostQueued), news: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.detach = context.AfterFunc(s.ctx, func() { st.Close() })
 	s.hung = time.AfterFunc(time.Hour, func() { s.cancel(fmt.Errorf("%s does not answer", st.to)) })
@@ -135,6 +136,8 @@ func (s *Session) read() error {
 			return frame
 		case protocol.Applied:
 			s.note(frame)
+		case protocol.Working:
+			s.reassured()
 		case protocol.Missed:
 			if resend := s.echoes.resender(frame.Seq); resend != nil {
 				s.workers.Go(resend)
@@ -162,6 +165,18 @@ func (s *Session) note(a protocol.Applied) {
 	defer s.mu.Unlock()
 	s.acked = a.Seq
 	chans.Signal(s.news)
+	s.waitAfresh()
+}
+
+func (s *Session) reassured() {
+	chans.Signal(s.working)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waitAfresh()
+}
+
+// waitAfresh follows a word from the receiver. It needs the lock.
+func (s *Session) waitAfresh() {
 	if s.hung.Stop(); s.acked < s.written {
 		s.hung.Reset(s.patience())
 	}
@@ -332,9 +347,8 @@ func (s *Session) ask(frame any) (any, error) {
 	for {
 		select {
 		case answer := <-s.answers:
-			if _, more := answer.(protocol.Working); !more {
-				return answer, nil
-			}
+			return answer, nil
+		case <-s.working:
 			s.flow.Stall(true) // the receiver may need the link for a layer
 		case <-time.After(protocol.SilentAtMost):
 			return nil, fmt.Errorf("%s does not answer", s.stream.to)
