@@ -255,6 +255,9 @@ func (n *node) run(ctx context.Context) error {
 
 // open opens the node's files and its port for other nodes.
 func (n *node) open(ctx context.Context) error {
+	if err := n.witness.outwaitLostGuests(ctx); err != nil {
+		return err
+	}
 	adopted, err := n.machines.Adopt(ctx)
 	if err != nil {
 		return err

@@ -14,5 +14,7 @@ func (n *node) finishCutovers(running context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(running, 2*handoff.SettleAfter)
 	defer cancel()
-	_ = site.Wait(ctx, func(done func(error)) { site.Agent.FinishCutovers(func() { site.Agent.TakeLeave(func() { done(nil) }) }) }) // it stops either way
+	_ = site.Wait(ctx, func(done func(error)) {
+		site.Agent.FinishCutovers(func() { site.Agent.TakeLeave(func() { done(nil) }) })
+	}) // it stops either way
 }

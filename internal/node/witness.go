@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 )
 
 // A witness shows that the data folder is as an earlier daemon left it (X2). That is so if the machine
@@ -126,13 +128,28 @@ func (w *witness) attest(fs vfs.FS) error {
 	return nil
 }
 
-// renew attests again if the run folder has been emptied, once the node is idle.
-// A later daemon could not find a guest from before then, and only in a new incarnation would it wait for that one's lease to end.
-func (w *witness) renew(idle func() bool) error {
-	if _, err := os.Stat(w.paths[1]); !errors.Is(err, os.ErrNotExist) || !w.attested.Load() || !idle() {
+// renew attests again if the run folder has been emptied. It first leaves word of that, since no later daemon can find the guests from before.
+func (w *witness) renew() error {
+	if _, err := os.Stat(w.paths[1]); !errors.Is(err, os.ErrNotExist) || !w.attested.Load() {
 		return nil
 	}
+	if err := vfs.WriteFile(vfs.OS, w.emptiedPath(), nil); err != nil {
+		return err
+	}
 	return vfs.WriteFile(vfs.OS, w.paths[1], w.text())
+}
+
+func (w *witness) emptiedPath() string { return filepath.Join(filepath.Dir(w.paths[1]), "emptied") }
+
+// outwaitLostGuests returns once no guest that has lost its folder can be running, so that its desktop may boot again (L2).
+func (w *witness) outwaitLostGuests(ctx context.Context) error {
+	if _, err := os.Stat(w.emptiedPath()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := clock.Sleep(ctx, consensus.Lease+consensus.Lease/20); err != nil {
+		return err
+	}
+	return os.Remove(w.emptiedPath())
 }
 
 // retract gives the next daemon a new incarnation.

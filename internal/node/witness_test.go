@@ -4,11 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 )
 
 // start is one daemon's life, as far as its witness goes.
@@ -94,14 +96,19 @@ func TestADaemonNoticesThatItsFolderIsReplaced(t *testing.T) {
 	require.ErrorIs(t, w.check(), errFolderReplaced)
 }
 
-func TestAWitnessComesBackToAnEmptiedRunFolderOnlyOnceTheNodeIsIdle(t *testing.T) {
-	for _, idle := range []bool{false, true} {
+func TestAfterARunFolderIsEmptiedOneDaemonWaitsOutALeaseAndKeepsItsIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		data, run := t.TempDir(), t.TempDir()
 		w := start(t, data, run, true)
 		require.NoError(t, os.Remove(filepath.Join(run, "witness")))
-		require.NoError(t, w.renew(func() bool { return idle }))
-		require.Equal(t, idle, start(t, data, run, false).intact)
-	}
+		require.NoError(t, w.renew())
+		for _, waits := range []bool{true, false} {
+			next, began := start(t, data, run, true), time.Now()
+			require.True(t, next.intact)
+			require.NoError(t, next.outwaitLostGuests(t.Context()))
+			require.Equal(t, waits, time.Since(began) > consensus.Lease)
+		}
+	})
 }
 
 func TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation(t *testing.T) {

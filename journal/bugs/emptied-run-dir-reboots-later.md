@@ -6,8 +6,11 @@
 
 **Cause.** The witness was written once, so the next daemon took a new incarnation.
 
-**Fix.** The daemon writes it again, as soon as it has no guest. Doing so at once was rejected: a later daemon cannot find a guest whose folder has gone, and in the same incarnation would boot its desktop beside it.
+**Fix.** The daemon writes it again at once. A later daemon cannot find a guest whose folder has gone, and in the same incarnation would boot its desktop beside it. So a second file has the next daemon wait out a lease before it starts.
+Those guests have stopped by then, and [end by themselves](emptied-run-dir-leaks-guests.md). Only their desktops reboot.
 
-**Cost.** One `stat` at each measuring of the free space. A node that has had a guest ever since the emptying still reboots all its desktops at its next restart, as the manual says.
+At first the witness was written only once the node was idle, which a busy node never is. To list the lost guests' process IDs and kill them would save the wait, but takes more code, and one guest may share its process with others.
 
-**Test.** `TestADesktopThatCameAfterARunFolderWasEmptiedOutlivesItsDaemon` on real nodes, and `TestAWitnessComesBackToAnEmptiedRunFolderOnlyOnceTheNodeIsIdle`.
+**Cost.** One `stat` at each measuring of the free space, and 2.1 s at one restart.
+
+**Test.** `TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon` on real nodes, and `TestAfterARunFolderIsEmptiedOneDaemonWaitsOutALeaseAndKeepsItsIncarnation`.

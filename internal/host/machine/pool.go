@@ -35,13 +35,6 @@ func NewPool(drivers map[string]guest.Driver, log *slog.Logger, exited func(desk
 	return &Pool{drivers: drivers, log: log, exited: exited, carry: carry, closing: make(chan struct{}), machines: map[string]*Machine{}}
 }
 
-// Empty reports whether the pool has no guest.
-func (p *Pool) Empty() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.machines) == 0
-}
-
 // Adopt takes in the guests that an earlier daemon left.
 func (p *Pool) Adopt(ctx context.Context) ([]guest.Control, error) {
 	var adopted []guest.Control

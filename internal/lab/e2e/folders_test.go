@@ -17,6 +17,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/check"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
@@ -124,4 +125,43 @@ func TestADesktopThatCameAfterARunFolderWasEmptiedOutlivesItsDaemon(t *testing.T
 	w.whole()
 	require.Equal(t, before, w.read(witness))
 	require.Regexp(t, "alice +running +west +"+string(desk), w.must("desktop", "list"))
+}
+
+func TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon(t *testing.T) {
+	w := onLoopback(t)
+	before, after := w.boot("before", light()), w.boot("after", light())
+	host := before.host()
+	move(after, south)
+	run := w.nodes[host].RunDir
+	for _, name := range []string{"guests", "marks", "witness"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(run, name)))
+	}
+	w.eventually(func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(run, "witness")) })
+	move(after, host)
+	w.hit(w.KillDaemon, host)()
+	before.await("boot again", func() bool { return len(before.starts) == 2 })
+	after.writes()
+	require.Zero(t, after.reboots())
+	after.judge()
+	for _, v := range before.verdict().Violations { // the checker knows of no fault that excuses the reboot
+		require.NotEqual(t, check.OneOwner, v.Promise, v.Detail)
+	}
+}
+
+func TestANodeComesBackFromAPlannedRebootWhileAnotherIsDown(t *testing.T) {
+	w := onLoopback(t)
+	d := w.boot("alice", light())
+	peers := w.others(d.host())
+	w.hit(w.Kill, peers[0])
+	w.eventually(func(c *assert.CollectT) { // in that node's own ledger
+		status, err := w.Client(peers[1]).Status(t.Context(), &apiv1.StatusRequest{Site: string(north)})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(status.GetSites()[0].GetAlarms(), "\n"), peers[0]+" is silent")
+	})
+	start := w.hit(w.StopDaemon, peers[1])
+	require.NoError(t, os.Remove(filepath.Join(w.nodes[peers[1]].RunDir, "witness"))) // as a reboot does
+	start()
+	d.writes()
+	move(d, south)
+	require.Zero(t, d.reboots())
 }
