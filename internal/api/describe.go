@@ -99,7 +99,11 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 }
 
 func describeStall(s ledger.Stall) *apiv1.Stall {
-	return &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted}
+	stall := &apiv1.Stall{Ended: timestamppb.New(s.Ended), Length: durationpb.New(s.Length), Cause: s.Cause, Rebooted: s.Rebooted}
+	if s.Slack > 0 {
+		stall.LengthAtMost = durationpb.New(s.Length + s.Slack)
+	}
+	return stall
 }
 
 // describeMove ignores the progress unless it is of this move, and the move is pending.

@@ -166,7 +166,8 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 
 	stalls := [][]string{{"STALL ENDED", "LENGTH", "REBOOTED", "CAUSE"}}
 	for _, s := range d.GetStalls() {
-		stalls = append(stalls, []string{show.Time(s.GetEnded()), show.Duration(s.GetLength()), either(s.GetRebooted(), "yes", "no"), s.GetCause()})
+		length := either(s.GetLengthAtMost() != nil, "at least ", "") + show.Duration(s.GetLength())
+		stalls = append(stalls, []string{show.Time(s.GetEnded()), length, either(s.GetRebooted(), "yes", "no"), s.GetCause()})
 	}
 	show.Section(w, stalls)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** If no node is left to see a host go, only the host's disk can say when it went. It is told every 2 s, and the reboot is dated from the latest moment that this allows.
 
-**Status** open. No exact date can survive a power cut. To date the reboot from the earliest moment makes it up to 2 s too long instead, and has a move that ended in those seconds
+**Fix.** Such a reboot keeps both bounds, and is shown as "at least" the lower. The API has the upper as `length_at_most`. No exact date can survive a power cut. To date the reboot from the earliest moment makes it up to 2 s too long instead, and has a move that ended in those seconds
 reported as having lost its memory on the way. To sync the date four times a second would come within 500 ms, at eight times the syncs on every idle disk. Neither was built.
 
-**Test.** `TestARebootAfterAPowerCutIsListedWithItsWholeLength` in `internal/lab/sim` is expected to fail.
+**Test.** `TestARebootAfterAPowerCutIsListedWithBoundsThatHold` in `internal/lab/sim`.

@@ -2448,11 +2448,13 @@ func (x *Token) GetDesktops() []string {
 }
 
 type Stall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ended         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=ended,proto3" json:"ended,omitempty"`
-	Length        *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
-	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
-	Rebooted      bool                   `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ended    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=ended,proto3" json:"ended,omitempty"`
+	Length   *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
+	Cause    string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Rebooted bool                   `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// Set if no node saw the stall begin, as in a power cut. It then lasted between length and this.
+	LengthAtMost  *durationpb.Duration `protobuf:"bytes,5,opt,name=length_at_most,json=lengthAtMost,proto3" json:"length_at_most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2515,13 @@ func (x *Stall) GetRebooted() bool {
 		return x.Rebooted
 	}
 	return false
+}
+
+func (x *Stall) GetLengthAtMost() *durationpb.Duration {
+	if x != nil {
+		return x.LengthAtMost
+	}
+	return nil
 }
 
 type Move struct {
@@ -13943,12 +13952,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x1b\n" +
 	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x124\n" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
-	"\bdesktops\x18\a \x03(\tR\bdesktops\"\x9e\x01\n" +
+	"\bdesktops\x18\a \x03(\tR\bdesktops\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xe2\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\x12?\n" +
+	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xe2\n" +
 	"\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -15212,307 +15222,308 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	201, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
 	201, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
 	202, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	3,   // 33: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	201, // 34: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	201, // 35: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	202, // 36: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	202, // 37: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	74,  // 38: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	74,  // 39: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	202, // 40: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	36,  // 41: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	33,  // 42: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	202, // 43: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	35,  // 44: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 45: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	202, // 46: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	202, // 47: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	202, // 48: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	202, // 49: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	7,   // 50: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	39,  // 51: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	39,  // 52: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	34,  // 53: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	190, // 54: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	38,  // 55: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 56: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	44,  // 57: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 58: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	34,  // 59: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	29,  // 60: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	201, // 61: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 62: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	34,  // 63: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	47,  // 64: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	201, // 65: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	202, // 66: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	48,  // 67: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	48,  // 68: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	202, // 69: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	201, // 70: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 71: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	201, // 72: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	201, // 73: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	202, // 74: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	51,  // 75: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	53,  // 76: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	34,  // 77: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	201, // 78: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	202, // 79: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	52,  // 80: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	52,  // 81: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	35,  // 82: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	202, // 83: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	202, // 84: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	202, // 85: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	51,  // 86: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	48,  // 87: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	201, // 88: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	202, // 89: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	57,  // 90: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	58,  // 91: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	56,  // 92: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	202, // 93: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	191, // 94: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	202, // 95: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	192, // 96: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	50,  // 97: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	61,  // 98: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	34,  // 99: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	62,  // 100: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	62,  // 101: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	201, // 102: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	66,  // 103: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	65,  // 104: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	201, // 105: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	201, // 106: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	69,  // 107: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	70,  // 108: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	71,  // 109: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	193, // 110: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	194, // 111: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	201, // 112: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	202, // 113: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	202, // 114: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	201, // 115: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	201, // 116: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	75,  // 117: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 118: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	195, // 119: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	196, // 120: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 121: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 122: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 123: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 124: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 125: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 126: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	27,  // 127: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 128: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	94,  // 129: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 130: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	94,  // 131: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 132: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 133: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 134: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	32,  // 135: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	28,  // 136: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 137: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 138: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 139: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 140: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	202, // 141: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 142: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 143: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 144: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 145: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 146: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 147: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	202, // 148: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	202, // 149: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	197, // 150: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	198, // 151: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 152: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 153: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 154: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	202, // 155: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	202, // 156: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	202, // 157: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	201, // 158: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	146, // 159: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	146, // 160: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	201, // 161: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 162: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 163: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 164: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	32,  // 165: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 166: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	201, // 167: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	202, // 168: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 169: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	202, // 170: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	32,  // 171: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	171, // 172: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	174, // 173: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	175, // 174: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	201, // 175: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	175, // 176: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	174, // 177: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	174, // 178: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 179: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	200, // 180: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	185, // 181: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	174, // 182: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	185, // 183: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 184: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	66,  // 185: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	199, // 186: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	174, // 187: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 188: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	78,  // 189: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	126, // 190: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	76,  // 191: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 192: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 193: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 194: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 195: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 196: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 197: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	63,  // 198: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	67,  // 199: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	72,  // 200: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	80,  // 201: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	82,  // 202: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	84,  // 203: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	99,  // 204: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	86,  // 205: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	88,  // 206: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	95,  // 207: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	90,  // 208: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	92,  // 209: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	97,  // 210: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	101, // 211: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	103, // 212: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	105, // 213: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	107, // 214: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	109, // 215: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	111, // 216: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	113, // 217: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	115, // 218: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	117, // 219: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	119, // 220: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	121, // 221: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	128, // 222: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	130, // 223: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	132, // 224: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	134, // 225: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	136, // 226: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	138, // 227: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	140, // 228: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	142, // 229: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	144, // 230: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	147, // 231: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	149, // 232: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	151, // 233: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	153, // 234: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	155, // 235: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	157, // 236: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	159, // 237: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	161, // 238: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	163, // 239: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	165, // 240: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	167, // 241: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	169, // 242: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 243: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 244: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 245: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 246: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 247: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 248: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 249: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 250: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	172, // 251: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	186, // 252: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	176, // 253: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	183, // 254: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	178, // 255: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	180, // 256: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	188, // 257: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 258: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 259: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	127, // 260: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 261: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 262: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 263: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 264: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 265: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 266: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 267: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 268: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 269: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 270: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 271: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 272: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	85,  // 273: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	100, // 274: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	87,  // 275: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	89,  // 276: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	96,  // 277: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	91,  // 278: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	93,  // 279: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	98,  // 280: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	102, // 281: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	104, // 282: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	106, // 283: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	108, // 284: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	110, // 285: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	112, // 286: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	114, // 287: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	116, // 288: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	118, // 289: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	120, // 290: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	122, // 291: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	129, // 292: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	131, // 293: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	133, // 294: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	135, // 295: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	137, // 296: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	139, // 297: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	141, // 298: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	143, // 299: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	145, // 300: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	148, // 301: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	150, // 302: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	152, // 303: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	154, // 304: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	156, // 305: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	158, // 306: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	160, // 307: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	162, // 308: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	164, // 309: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	166, // 310: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	168, // 311: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	170, // 312: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 313: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 314: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 315: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 316: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 317: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 318: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 319: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 320: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	173, // 321: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	187, // 322: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	177, // 323: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	184, // 324: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	179, // 325: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	181, // 326: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	189, // 327: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	60,  // 328: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	259, // [259:329] is the sub-list for method output_type
-	189, // [189:259] is the sub-list for method input_type
-	189, // [189:189] is the sub-list for extension type_name
-	189, // [189:189] is the sub-list for extension extendee
-	0,   // [0:189] is the sub-list for field type_name
+	202, // 33: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 34: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	201, // 35: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	201, // 36: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	202, // 37: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	202, // 38: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	74,  // 39: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	74,  // 40: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	202, // 41: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	36,  // 42: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	33,  // 43: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	202, // 44: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	35,  // 45: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 46: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	202, // 47: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	202, // 48: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	202, // 49: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	202, // 50: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	7,   // 51: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	39,  // 52: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	39,  // 53: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	34,  // 54: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	190, // 55: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	38,  // 56: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 57: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	44,  // 58: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 59: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	34,  // 60: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	29,  // 61: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	201, // 62: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 63: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	34,  // 64: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	47,  // 65: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	201, // 66: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	202, // 67: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	48,  // 68: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	48,  // 69: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	202, // 70: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	201, // 71: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 72: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	201, // 73: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	201, // 74: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	202, // 75: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	51,  // 76: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	53,  // 77: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	34,  // 78: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	201, // 79: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	202, // 80: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	52,  // 81: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	52,  // 82: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	35,  // 83: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	202, // 84: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	202, // 85: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	202, // 86: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	51,  // 87: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	48,  // 88: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	201, // 89: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	202, // 90: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	57,  // 91: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	58,  // 92: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	56,  // 93: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	202, // 94: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	191, // 95: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	202, // 96: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	192, // 97: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	50,  // 98: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	61,  // 99: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	34,  // 100: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	62,  // 101: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	62,  // 102: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	201, // 103: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	66,  // 104: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	65,  // 105: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	201, // 106: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	201, // 107: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	69,  // 108: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	70,  // 109: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	71,  // 110: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	193, // 111: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	194, // 112: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	201, // 113: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	202, // 114: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	202, // 115: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	201, // 116: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 117: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	75,  // 118: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 119: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	195, // 120: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	196, // 121: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 122: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 123: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 124: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 125: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 126: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 127: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	27,  // 128: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 129: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	94,  // 130: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 131: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	94,  // 132: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 133: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 134: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 135: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	32,  // 136: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	28,  // 137: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 138: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 139: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 140: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 141: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 142: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 143: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 144: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 145: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 146: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 147: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 148: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	202, // 149: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	202, // 150: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	197, // 151: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	198, // 152: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 153: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 154: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 155: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	202, // 156: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	202, // 157: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	202, // 158: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	201, // 159: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	146, // 160: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	146, // 161: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	201, // 162: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 163: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 164: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 165: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 166: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 167: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	201, // 168: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	202, // 169: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 170: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	202, // 171: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	32,  // 172: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	171, // 173: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	174, // 174: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	175, // 175: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	201, // 176: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	175, // 177: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	174, // 178: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	174, // 179: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 180: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	200, // 181: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	185, // 182: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	174, // 183: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	185, // 184: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 185: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	66,  // 186: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	199, // 187: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	174, // 188: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 189: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	78,  // 190: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	126, // 191: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	76,  // 192: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 193: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 194: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 195: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 196: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 197: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 198: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	63,  // 199: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	67,  // 200: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	72,  // 201: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	80,  // 202: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	82,  // 203: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	84,  // 204: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 205: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 206: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 207: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 208: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 209: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 210: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 211: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 212: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 213: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	105, // 214: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	107, // 215: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	109, // 216: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	111, // 217: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	113, // 218: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	115, // 219: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	117, // 220: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	119, // 221: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	121, // 222: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	128, // 223: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	130, // 224: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	132, // 225: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	134, // 226: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	136, // 227: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	138, // 228: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	140, // 229: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	142, // 230: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	144, // 231: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	147, // 232: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	149, // 233: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	151, // 234: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	153, // 235: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	155, // 236: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	157, // 237: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	159, // 238: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	161, // 239: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	163, // 240: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	165, // 241: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	167, // 242: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	169, // 243: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 244: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 245: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 246: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 247: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 248: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 249: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 250: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 251: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	172, // 252: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	186, // 253: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	176, // 254: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	183, // 255: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	178, // 256: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	180, // 257: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	188, // 258: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 259: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 260: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	127, // 261: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 262: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 263: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 264: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 265: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 266: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 267: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 268: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 269: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 270: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 271: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 272: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 273: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 274: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 275: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 276: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 277: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 278: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 279: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 280: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 281: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	102, // 282: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 283: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	106, // 284: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	108, // 285: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	110, // 286: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	112, // 287: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	114, // 288: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	116, // 289: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	118, // 290: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	120, // 291: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	122, // 292: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	129, // 293: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	131, // 294: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	133, // 295: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	135, // 296: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	137, // 297: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	139, // 298: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	141, // 299: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	143, // 300: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	145, // 301: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	148, // 302: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	150, // 303: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	152, // 304: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	154, // 305: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	156, // 306: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	158, // 307: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	160, // 308: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	162, // 309: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	164, // 310: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	166, // 311: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	168, // 312: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	170, // 313: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 314: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 315: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 316: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 317: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 318: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 319: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 320: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 321: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	173, // 322: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	187, // 323: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	177, // 324: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	184, // 325: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	179, // 326: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	181, // 327: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	189, // 328: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	60,  // 329: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	260, // [260:330] is the sub-list for method output_type
+	190, // [190:260] is the sub-list for method input_type
+	190, // [190:190] is the sub-list for extension type_name
+	190, // [190:190] is the sub-list for extension extendee
+	0,   // [0:190] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }

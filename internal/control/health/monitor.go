@@ -22,10 +22,10 @@ const (
 	tick = 250 * time.Millisecond
 
 	// A disk that nothing casts doubt on is probed this often.
-	probeEvery = 2 * time.Second
+	probeEvery = ProbedWithin - tick
 
 	// ProbedWithin is the longest from one probe of a sound disk to the next.
-	ProbedWithin = probeEvery + tick
+	ProbedWithin = ledger.DatedWithin
 
 	// A disk that has been slow is probed with several syncs in a row, since one that allows few operations a second is quick when idle.
 	burst = 4

@@ -86,7 +86,10 @@ func (c Accept) apply(t *txn) error {
 			a.History.Booted, a.History.Undeleted = 0, false
 		}
 		if t.Version < Version4 {
-			a.History.Lineage = nil
+			a.History.Lineage, a.History.Stalls = nil, slices.Clone(a.History.Stalls)
+			for i := range a.History.Stalls {
+				a.History.Stalls[i].Slack = 0
+			}
 		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()

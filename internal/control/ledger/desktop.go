@@ -113,6 +113,9 @@ type Stall struct {
 	Length   time.Duration
 	Cause    string
 	Rebooted bool
+
+	// Slack is how much longer it may have been, if no node saw it begin.
+	Slack time.Duration `cbor:",omitempty"`
 }
 
 // Inbound reports whether a is open, in the ledger that will give its verdict.

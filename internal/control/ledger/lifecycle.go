@@ -157,7 +157,7 @@ func (c Reboot) apply(t *txn) error {
 		if d.Started {
 			d.Outage = Stall{Ended: t.now, Cause: c.Cause, Rebooted: true}
 			if t.Guarded() && !c.Since.IsZero() && c.Since.Before(t.now) {
-				d.Outage.Ended = c.Since
+				d.Outage.Ended, d.Outage.Slack = c.Since, t.slack()
 			}
 		}
 		d.renew(t.Index)

@@ -39,7 +39,8 @@ type Node struct {
 	Space       Space
 	Ailment     Ailment `cbor:",omitzero"`
 	Health      Health
-	Heard       time.Time // when it was last heard from, if it is not up
+	Heard       time.Time     // when it was last heard from, if it is not up
+	Slack       time.Duration `cbor:",omitempty"` // how much earlier that may have been
 
 	// Unheard means that the whole site has started since its daemon last proposed anything, so that it may only seem to be up.
 	Unheard bool `cbor:",omitempty"`
@@ -76,16 +77,16 @@ func (s *State) errIfLost(site cluster.Site) error {
 func (t *txn) join(b batch) {
 	old := t.Nodes[t.by.Node]
 	t.Nodes[t.by.Node] = Node{Incarnation: t.by.Incarnation, Joined: t.Index, Daemon: b.Daemon, Release: b.Release, Version: b.Version, Memory: b.Memory, Space: old.Space, Unable: old.Unable, Health: Up}
-	since := t.now
+	since, slack := t.now, time.Duration(0)
 	if old.Health > Up {
-		since = old.Heard
+		since, slack = old.Heard, old.Slack
 	} else if t.Guarded() && !b.Stopped.IsZero() && b.Stopped.Before(since) { // nobody could mark it down, as in a power cut
-		since = b.Stopped
+		since, slack = b.Stopped, t.slack()
 	}
 	t.relieve(t.by.Node)
 	t.touch(t.by.Node, func(d *Desktop) {
 		if old.Incarnation != t.by.Incarnation {
-			d.revoke(t.by.Node, since, "its node restarted")
+			d.revokeRoughly(t.by.Node, since, slack, "its node restarted")
 		}
 	})
 }
@@ -100,6 +101,21 @@ func (t *txn) touch(node cluster.Node, change func(*Desktop)) {
 
 // revoke ends the node's leases for the desktop (L2).
 func (d *Desktop) revoke(node cluster.Node, since time.Time, cause string) {
+	d.revokeRoughly(node, since, 0, cause)
+}
+
+// DatedWithin is how often, at least, a node writes the date to its disk. After a power cut, that is all that tells when it stopped.
+const DatedWithin = 2250 * time.Millisecond
+
+// slack is that of such a date.
+func (s *State) slack() time.Duration {
+	if s.Version < Version4 {
+		return 0
+	}
+	return DatedWithin
+}
+
+func (d *Desktop) revokeRoughly(node cluster.Node, since time.Time, slack time.Duration, cause string) {
 	arriving := d.Attempt.Inbound() && d.Attempt.To == node && !d.Attempt.Revoked
 	if arriving {
 		d.Attempt.Revoked = true
@@ -109,7 +125,7 @@ func (d *Desktop) revoke(node cluster.Node, since time.Time, cause string) {
 		d.Revoked, d.Shunned = true, nil
 	}
 	if arriving || hosting {
-		d.Outage = Stall{Ended: since, Cause: fmt.Sprintf("%s (%s)", cause, node), Rebooted: true}
+		d.Outage = Stall{Ended: since, Cause: fmt.Sprintf("%s (%s)", cause, node), Rebooted: true, Slack: slack}
 	}
 }
 
@@ -119,6 +135,7 @@ type SetHealth struct {
 	Joined uint64 // the daemon that was judged
 	Health Health
 	Silent time.Duration
+	Unseen bool `cbor:",omitempty"` // the silence began while the site had no quorum
 
 	// Term is the Raft term of the leader that judged. Its clock
 	// means nothing to a later one, since there may have been no quorum between them (X3).
@@ -129,6 +146,12 @@ func (c SetHealth) apply(t *txn) error {
 	defer t.noteHealth(c.Node, t.Nodes[c.Node].Health)
 	if n := t.Nodes[c.Node]; c.Term != t.term || n.Joined != c.Joined || n.Health == Lost {
 		return ErrStale
+	}
+	if n := t.Nodes[c.Node]; n.Health == Up || c.Health == Up {
+		if n.Slack = 0; c.Unseen && c.Health != Up {
+			n.Slack = t.slack()
+		}
+		t.Nodes[c.Node] = n
 	}
 	t.setHealth(c.Node, c.Health, t.now.Add(-c.Silent))
 	return nil
@@ -152,7 +175,7 @@ func (t *txn) setHealth(node cluster.Node, health Health, since time.Time) {
 	}
 	t.touch(node, func(d *Desktop) {
 		if health >= Gone {
-			d.revoke(node, since, "its node fell silent")
+			d.revokeRoughly(node, since, n.Slack, "its node fell silent")
 		}
 	})
 }

@@ -143,7 +143,8 @@ func (w *failureDetector) judge(node cluster.Node) {
 	}
 	p.judging = true
 	a.cfg.Log.Warn("a node's health has changed", "node", node, "health", health, "silent", silent)
-	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, w.away(node)), Term: w.term}, func(error) { p.judging = false })
+	away := w.away(node)
+	a.Propose(ledger.SetHealth{Node: node, Joined: p.joined, Health: health, Silent: max(silent, away), Unseen: away > 0, Term: w.term}, func(error) { p.judging = false })
 }
 
 func (w *failureDetector) lapse() time.Duration {
@@ -164,8 +165,12 @@ func (w *failureDetector) away(node cluster.Node) time.Duration {
 	}
 	dark := w.lapse()
 	for _, p := range w.pulses {
-		if p.beat != nil {
-			dark = min(dark, p.beat.Lapse)
+		switch {
+		case p.beat == nil:
+		case p.beat.Lapse == 0:
+			return 0
+		default:
+			dark = min(dark, p.beat.Lapse+w.a.now().Sub(p.heard))
 		}
 	}
 	return dark

@@ -5,28 +5,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// The power goes at each phase of the nodes' probes of their disks.
-func TestARebootAfterAPowerCutIsListedWithItsWholeLength(t *testing.T) {
-	var missed time.Duration
-	for phase := range 4 {
-		require.NoError(t, simulate(1, nil, func(w *world) {
-			w.build(config{sites: []int{3}, failoverAfter: time.Minute, think: 60 * time.Millisecond})
-			w.rest()
-			s := stage{w, w.create("ann", "a")}
+// The power goes at any phase of the nodes' probes of their disks. The host comes back with the others, or once they have given it up.
+func TestARebootAfterAPowerCutIsListedWithBoundsThatHold(t *testing.T) {
+	const blur = 250 * time.Millisecond // a boot is dated by its entry in the ledger, and clocks drift
+	for _, late := range []time.Duration{0, soon, 2 * large.failoverAfter} {
+		playOn(t, large, 2**plays, func(s stage) {
+			s.tour("a/4")
 			s.rest()
 			s.stormy = true
-			s.run(soon + time.Duration(phase)*500*time.Millisecond)
-			for _, n := range s.site("a") {
-				n.crash()
+			s.run(soon + s.between(0, soon))
+			for _, n := range s.site("a")[:3] {
+				s.after(soon, n.crash().heal)
 			}
-			s.run(soon)
+			s.node("a/4").crash()
+			s.run(soon + late)
 			s.rest()
-			missed = max(missed, s.d.longest-s.d.record.Stalls[len(s.d.record.Stalls)-1].Length)
-		}))
+			listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
+			require.Less(s, listed.Length, s.d.longest+blur)
+			require.Greater(s, listed.Length+listed.Slack, s.d.longest-blur)
+		})
 	}
-	openbug.Shows(t, "reboot-length-is-rough", func(t openbug.T) { require.Less(t, missed, 500*time.Millisecond) })
 }

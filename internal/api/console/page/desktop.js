@@ -34,7 +34,7 @@ function standbys(name) {
 
 /** @param {Desktop} d */
 const stalls = d => d.stalls && card('Stalls', muted('Stops of over 500 ms'), table(['Cause', '#Length', '#Ended'],
-  [...d.stalls].reverse().map(s => row({}, [s.rebooted && badge('rebooted', 'warn'), h('span.prose', {}, s.cause)], span(seconds(s.length)), muted(ago(s.ended))))))
+  [...d.stalls].reverse().map(s => row({}, [s.rebooted && badge('rebooted', 'warn'), h('span.prose', {}, s.cause)], (s.lengthAtMost ? 'at least ' : '') + span(seconds(s.length)), muted(ago(s.ended))))))
 
 /** @param {Timestamp} time */
 function failover(time) {

@@ -58,7 +58,7 @@ interface Deletion { operator: string, deleted: Timestamp, until: Timestamp }
 interface Desktop {
   name: string, state?: string, site: string, host?: string, epoch: Uint64, replicas?: string[], user?: string, image?: string
   memoryBytes: Uint64, diskBytes: Uint64, overlayBytes?: Uint64, moves?: Move[], pin?: { operator: string, reason?: string }
-  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp
+  stalls?: { ended: Timestamp, length: Duration, cause: string, rebooted?: boolean, lengthAtMost?: Duration }[], deletion?: Deletion, trouble?: string, failsOver?: Timestamp
 }
 
 interface DesktopSummary {
