@@ -40,7 +40,8 @@ func (d *desktop) syncMark() {
 // marked reports whether an earlier daemon must have left a mark of the replica, which this one is opening as it joins.
 func (d *desktop) marked() bool {
 	rec, self := d.record, d.agent.cfg.Self
-	return d.agent.inherits && (slices.Contains(rec.Replicas, self) && rec.Floor != store.Position{} || rec.Attempt.Inbound() && slices.Contains(rec.Attempt.Replicas, self))
+	written := rec.Presence == ledger.Resident || rec.Floor != store.Position{} // a first boot writes before it has a floor
+	return d.agent.inherits && (slices.Contains(rec.Replicas, self) && written || rec.Attempt.Inbound() && slices.Contains(rec.Attempt.Replicas, self))
 }
 
 // dispensable reports whether the site has given up on this node's disk, and the desktop does well without it. That the

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -242,5 +243,21 @@ func TestTheWorldIsNotAtRestWhileAHostUsesFilesThatWerePutBack(t *testing.T) {
 		s.node("a/1").putBackLive(memfs.New())
 		s.rest()
 		require.Equal(s, 2, s.d.boots)
+	})
+}
+
+// A desktop writes before its ledger has recorded that it started, and so before it has a floor.
+func TestAHostThatIsPutBackToBeforeADesktopsFirstBootLosesNoWrite(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		backups := s.backups()
+		d := s.create("bob", "b")
+		s.until("it boots", soon, func() bool { return d.running() != nil })
+		host := d.last.node
+		unheard := lose[consensus.Raft](s, from(host.name))
+		s.until("it writes", time.Second, func() bool { return d.writes > 0 })
+		require.False(s, d.record.Started)
+		host.putBackWithMarks(backups[host], host.oldRAM).heal()
+		unheard.stop()
 	})
 }
