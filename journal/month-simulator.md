@@ -1,0 +1,59 @@
+# Simulating a month
+
+## The problem
+
+A policy for the month is chosen by playing it many times, so month.toml should take two minutes and metro-month.toml fifteen. As it stood, the simulator took 5 minutes for the first, and had not finished one day of the second after a minute.
+The times here are processor times on a machine that was always busy, and vary by a third. [performance.md](../docs/performance.md#a-month-simulated) has those of a quiet one.
+
+Events were already the clock, and churn was already lazy. There is no idle time to skip: a standby is confirmed at every look, all night and all weekend. Two thirds of the time was in `Schedule.Plan`.
+
+## What was tried
+
+On time is month.toml's, for seeds 1 and 2. The second pair has 0.7 times the commuters, where the link is not overwhelmed, since a better policy will be there.
+
+| Change | On time, % | With fewer | Time | Kept |
+|---|---|---|---|---|
+| None | 84.1 | | 357 s | |
+| Running sums in the schedule, and the simulator's own waste | 84.1, 83.7 | 93.0, 93.1 | 150 s | Yes |
+| With that, terse flows | 84.2, 83.7 | 93.0, 93.2 | A tenth to a fifth less | Yes |
+| Terse, and the forecast's looks, 15 to 60 minutes apart | **82.7, 82.4** | **89.9, 90.1** | 31 s | No |
+| Terse, and every third look | | **90.5, 90.6** | | No |
+| Terse, and every sixth look | **82.7, 82.6** | **89.9, 90.0** | 51 s | No |
+| Steps of 250 ms | 84.2, 83.8 | 93.2, 93.3 | | |
+| Steps of 500 ms | 84.4, 83.9 | 93.2, 93.4 | | For large calendars |
+| Steps of 1 s | 84.7, 84.1 | 93.4, 93.6 | | |
+
+### Running sums
+
+A plan was meant to cost by the moves and users, and hardly by the copies ahead that wait. It read all of those up to four times, and looked up sites and nodes by name in lists. A tower has 5,000.
+The schedule now keeps their sums as they come and go, and counts lanes only if a plan needs them. The old and new schedules gave the same grants on 8,000 random histories, and thirteen runs of scenarios with phases gave the same reports to the byte. Real nodes gain the same.
+
+### Looking less often
+
+This was my first guess, and is what the forecast does. It is four times as fast and three points wrong, even at every third look. I believe the cause is that the policy tells a hot page by how many scans have seen it change,
+so fewer scans make it send hot pages again and again, but I did not trace it. The looks are part of the policy, and a simulator for tuning it must not thin them. **The forecast may have the same bias.**
+
+### Terse flows
+
+With the sums in place, metro-month.toml still made 7.5 million demands in its first eight hours, for under a million events. When one transfer fills a suburb's link, its scheduler withdraws its offers from the dozens that wait for their offices,
+and makes them again as the transfer ends. Each flow tells both schedulers each time, and each of those plans. Real nodes follow the same rule, so this may be worth a look there too.
+A terse flow tells only a scheduler that is offering it something.
+
+### Steps
+
+Even terse and with the forecast's looks, a day of the metro took 40 s on one core, against a budget of 32. So it needed many cores.
+
+- Sites cannot simply run apart. Every suburb sends to every office, and a demand takes no time.
+- A part for each office, with its own copy of the suburbs' schedules, would lose the order between offices, and the largest part would be a third of the work. I did not build it.
+- Giving demands their real delay of 20 ms would leave about 35 µs of work between barriers, which is about one plan of a tower. I did not build that either.
+
+So demands and grants are exchanged every 500 ms, and desktops keep their exact times. A grant is then half a step late on average, and a flow makes that up. What is left is a link that carries a little too much:
+0.4% at 250 ms and 1.5% at 1 s on a weekday, and up to 3.5% at 1 s on a weekend, when sessions are shortest. A step's cost is its slowest part, which is a tower's plan. Over the first day those came to 25 s at 250 ms, and 15 s at 1 s.
+
+Half a step takes tens of microseconds, so the helpers spin, and the caller does whatever they have not begun. The parts are fixed at 24, which makes the report the same on any number of cores.
+month.toml has too little work in a step to gain from this.
+
+## A correction to the model
+
+A standby that is weeks stale was charged for each small write since, and for the whole page if that had been rewritten as well. The touches alone grew towards 8 GB. In one day the overlap is a few percent, so phases keep it, and their results stand.
+In a calendar a rewritten page now takes its small writes with it. That alone took month.toml from 83.0% to 84.1%.
