@@ -84,7 +84,7 @@ func (m *month) play(ctx context.Context) error {
 		began := m.elapsed()
 		for midnight := t.Midnight(day + 1); m.elapsed() < midnight && !over(); {
 			if err := context.Cause(ctx); err != nil {
-				return err
+				return fmt.Errorf("stopped on day %d: %w", day, err)
 			}
 			next := min(midnight, m.elapsed()+m.scale.Clock(policy.Minute))
 			if m.elapsed() < t.Length {

@@ -3,12 +3,14 @@ package day
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/driftdesk/driftdesk/internal/lab/calendar"
 	"github.com/driftdesk/driftdesk/internal/lab/report"
@@ -54,7 +56,7 @@ const (
 )
 
 // parse takes monday with some events, and pairs of old and new text.
-func parse(t *testing.T, events string, changes ...string) *scenario.Scenario {
+func parse(t require.TestingT, events string, changes ...string) *scenario.Scenario {
 	s, err := scenario.Parse([]byte("event = [" + events + "]\n" + strings.NewReplacer(changes...).Replace(monday)))
 	require.NoError(t, err)
 	return s
@@ -227,4 +229,29 @@ func TestASeedDecidesAllOfACalendar(t *testing.T) {
 	first := simulate(t, load(t, "month-day"), Options{})
 	require.Equal(t, first, simulate(t, load(t, "month-day"), Options{}))
 	require.GreaterOrEqual(t, first.Punctuality(nil).Percent(), 78.0)
+}
+
+func TestAfterAnyEventsEveryDesktopEndsUpWithItsUser(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	kinds := strings.Fields("kill power-loss wipe rollback pause kill-daemon pause-daemon disk-full slow-disk isolate-node isolate-site slow-link power-cut patch")
+	event := rapid.Custom(func(t *rapid.T) string {
+		kind, at := rapid.SampledFrom(kinds).Draw(t, "kind"), 7*3600+rapid.IntRange(0, 36).Draw(t, "at")*299
+		if kind == "patch" {
+			return fmt.Sprintf("{kind = 'patch', target = 'staff', at = '%ds', mib = 4000}", at)
+		}
+		return fmt.Sprintf("{kind = '%s', target = '%s', at = '%ds', for = '%s'}", kind, rapid.SampledFrom([]string{"town", "home", "far", "any"}).Draw(t, "target"),
+			at, rapid.SampledFrom([]string{"0s", "2s", "6s", "20m", "3h"}).Draw(t, "for"))
+	})
+	rapid.Check(t, func(rt *rapid.T) {
+		s := parse(rt, strings.Join(rapid.SliceOfN(event, 0, 12).Draw(rt, "events"), ","), `length = "24h"`, "begins = 'Mon 7:00'\nlength = '3h'",
+			`leave = "17h"`, "leave = ['8h1s', '9h30m']\nfirst_visit_percent = 50\nearly_percent = 50\nsecond_office = 'far'\nsecond_percent = 50",
+			"dirty_mib_s = 0", "dirty_mib_s = 1\nscreen_kbit_s = 500")
+		s.Seed = rapid.Int64().Draw(rt, "seed")
+		r := simulate(t, s, Options{Step: rapid.SampledFrom([]*time.Duration{nil, new(time.Duration(0)), new(2 * time.Second)}).Draw(rt, "step")})
+		for _, trip := range r.Trips {
+			require.True(rt, trip.Kind != report.Evening || trip.Wait != nil, trip.Desktop)
+			require.Equal(rt, r.IsLate(trip), trip.Why != "", "%+v", trip)
+		}
+		require.LessOrEqual(rt, inbound(r), 100*policy.Mbit*time.Duration(r.Phases[0].Length).Seconds())
+	})
 }

@@ -25,8 +25,8 @@ type shard struct {
 
 // A steppedFlow is what only a shard keeps of a flow.
 type steppedFlow struct {
-	size    float64 // the bytes that it last began to send
-	lead    time.Duration
+	size    float64       // the bytes that it last began to send
+	lead    time.Duration // that it has yet to make up
 	reports timer
 }
 

@@ -84,6 +84,7 @@ func (s *stepper) take() {
 	s.crew.run(s.play)
 }
 
+// plan has one desk take its letters, and plan what is due.
 func (s *stepper) plan(index int) {
 	desk, now := s.desks[index], s.world.now
 	for _, shard := range s.shards {
@@ -112,6 +113,7 @@ func (s *stepper) plan(index int) {
 	}
 }
 
+// play has one shard take its grants, and play the step.
 func (s *stepper) play(index int) {
 	shard := s.shards[index]
 	empty(&shard.letters)

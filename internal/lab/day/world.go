@@ -1,4 +1,4 @@
-// Package day plays whole days of moves through package policy, on a virtual clock.
+// Package day plays days and months of moves through package policy, on a virtual clock.
 //
 // Desktops and links are byte counts. The decisions are the product's own: the same schedules, claims, refreshes
 // and moves that a node runs. What is modelled is how desktops change, and how long the network takes to answer.
