@@ -47,8 +47,6 @@ func (m *mail) send(to cluster.Node, msg any) {
 	m.transport.Send(to, lane, payload, cargo...)
 }
 
-func (m *mail) version(to cluster.Node) int { return m.transport.Agreed(to) }
-
 func (m *mail) schedule(to cluster.Node, payload []byte) {
 	m.transport.Send(to, wan.Datagram, append([]byte{forLink}, payload...))
 }

@@ -291,7 +291,7 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Version: n.mail.version, Site: n.uplink})
+	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
 		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, "standbys"), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
 		FS: vfs.ForCache(handle.SlowDisk),

@@ -10,9 +10,7 @@ package site
 import (
 	"cmp"
 	"errors"
-	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"sync/atomic"
@@ -20,21 +18,16 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/loop"
-	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/access"
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
-	"github.com/driftdesk/driftdesk/internal/control/handoff"
-	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
-	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -44,77 +37,6 @@ var ErrLost = errors.New("an operator has declared this node lost")
 // Reincarnates reports whether a daemon that has failed with err should start again in a new incarnation.
 func Reincarnates(err error) bool {
 	return errors.Is(err, consensus.ErrAhead) || errors.Is(err, ErrPutBack)
-}
-
-// Config says what an Agent works with. Its functions are called on the loop, and must not block.
-type Config struct {
-	Self          cluster.Member
-	Roster        *cluster.Roster
-	Release       string
-	Memory        int64 // for desktops
-	FailoverAfter time.Duration
-	SnapshotEvery uint64 // entries of the ledger; zero for the default
-
-	// LeaseLoop, unless it is nil, is Loop at a higher priority, for the work that the node's lease waits for.
-	LeaseLoop loop.Loop
-
-	Loop loop.Loop
-	Rand *rand.Rand
-	Log  *slog.Logger
-	FS   vfs.FS
-	Dir  string
-
-	// LedgerFS is FS with a claim on the last of its space.
-	LedgerFS vfs.FS
-
-	// SpillDir, on SpillFS, is in memory and outlives the daemon. It holds writes that this node's disk is slow to take.
-	// MarkDir, beside it, says how far the ledger and each replica have come.
-	SpillFS           vfs.FS
-	SpillDir, MarkDir string
-	SpillLimit        int // bytes for one desktop; zero for the default
-
-	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
-	Intact  bool
-	Adopted []guest.Control
-
-	// Stragglers counts the processes that it also left, and that have yet to say which desktops they are. See AdoptLate.
-	Stragglers int
-
-	// Served means that Admitted has been called for this node before, whatever has become of Dir since.
-	Served bool
-
-	// Send carries one of Messages to another node, or loses it.
-	Send func(to cluster.Node, msg any)
-
-	// Boot creates a guest, paused, to boot the desktop in.
-	Boot func(d *ledger.Desktop, done func(guest.Control, error))
-
-	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.
-	Erase func(ledger.Erasure) error
-
-	// HasLayers, unless it is nil, reports whether the node has all of an image's layers.
-	HasLayers func([]page.Hash) bool
-
-	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
-	Rest func(took time.Duration) time.Duration
-
-	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
-	Remaining func(name string) (bytes int64, ok bool)
-
-	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
-	Stuck func(name string) bool
-
-	// PutBack, unless it is nil, reports whether the machine is known to have been loaded from a snapshot in this incarnation.
-	PutBack func() bool
-
-	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
-	Admitted func()
-
-	// Changed is called when a record has changed, from the time that the agent has joined its site.
-	Changed func(*ledger.Desktop)
-
-	// Failed is called when the daemon cannot go on.
-	Failed func(error)
 }
 
 // An Agent is a node's control plane. Its methods are called on its loop.
@@ -270,113 +192,6 @@ func (a *Agent) Poke(name string) {
 	}
 }
 
-// Send sends a message to any node, this one included.
-func (a *Agent) Send(to cluster.Node, msg any) {
-	if to == a.cfg.Self.Node {
-		a.cfg.Loop.After(0, func() { a.Receive(a.cfg.Self, msg) })
-	} else {
-		a.cfg.Send(to, msg)
-	}
-}
-
-// Receive takes one of Messages.
-func (a *Agent) Receive(from cluster.Member, msg any) {
-	if a.putBack() {
-		return
-	}
-	local := from.Node.Site() == a.site()
-	if _, census := msg.(consensus.Census); !census && a.ledger.LockedOut(from.Node) && (!local || !a.givesWayTo(msg)) {
-		_, raft := msg.(consensus.Raft)
-		if _, lost := msg.(directory.Lost); raft || !local && !lost {
-			a.Send(from.Node, directory.Lost{Proof: a.ledger.LossProofs[from.Node.Site()]})
-		}
-		return // but a census is answered, since that is how a lost node that restarts learns its fate
-	}
-	switch msg := msg.(type) {
-	case directory.Lost:
-		if !local {
-			a.standing.Told(from.Node, msg)
-		} else if a.joined != 0 {
-			a.quit(ErrLost)
-		}
-	case consensus.Outlived:
-		if local && a.member.Predates(msg) {
-			a.standing.Outlived(from.Node)
-		}
-	case directory.NotLost:
-		a.standing.Answered(msg)
-	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:
-		if local {
-			a.survey.heard(from)
-			if a.joined == 0 {
-				a.met[from.Node] = from
-			}
-			a.member.Receive(from.Node, msg)
-		}
-	default:
-		if a.joined != 0 {
-			a.dispatch(from, local, msg)
-		}
-	}
-}
-
-func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
-	switch msg := msg.(type) {
-	case replica.Message:
-		if d := a.desktops[msg.Disk()]; local && d != nil && d.held.Replica() != nil {
-			d.held.Replica().Receive(from, msg)
-		}
-	case handoff.Inquiry:
-		a.inquired(from.Node, msg)
-	case handoff.Doubt:
-		a.doubted(from.Node, msg)
-	case handoff.Cede:
-		a.ceded(from.Node, msg)
-	case handoff.Verdict:
-		a.judged(from.Node, msg)
-	case handoff.Closed:
-		a.confirmed(from.Node, msg)
-	case Mismatch:
-		a.mismatches.came(msg)
-	case MismatchHeard:
-		a.mismatches.heard(msg)
-	case handoff.Vote:
-		a.voted(from, msg)
-	case handoff.Message:
-		a.attempted(from, msg)
-	case Heartbeat:
-		a.failureDetector.heard(from.Node, msg)
-	case health.Ping, health.Pong:
-		if local {
-			a.healthCame(from, msg)
-		}
-	case vouch.Ask, vouch.Answer:
-		if local {
-			a.voucher.Receive(from.Node, msg)
-		}
-	case Chime:
-		if local {
-			a.chimeCame(msg)
-		}
-	case Sound, Sounding, Sounded:
-		if local {
-			a.soundingCame(from.Node, msg)
-		}
-	case Read:
-		a.read(from.Node, msg)
-	case Reading:
-		a.readingCame(from, msg)
-	case Paused:
-		a.orderRunner.paused(from.Node, msg)
-	case PausedHeard:
-		a.orderRunner.pausedHeard(from.Node, msg)
-	default:
-		a.folders.Receive(from.Node, msg)
-		a.guard.Receive(from.Node, msg)
-		a.directory.Receive(from.Node, msg)
-	}
-}
-
 func (a *Agent) now() clock.Time    { return a.cfg.Loop.Now() }
 func (a *Agent) site() cluster.Site { return a.cfg.Self.Node.Site() }
 
@@ -417,54 +232,6 @@ func (a *Agent) changed(names []string) {
 	a.mismatches.follow()
 	a.folders.Follow()
 	a.guard.Follow()
-}
-
-func (a *Agent) quit(err error) {
-	a.halt()
-	a.cfg.Failed(err)
-}
-
-// halt ends the node's desktops, and its part in its site.
-func (a *Agent) halt() {
-	a.joined = 0
-	for _, m := range a.cfg.Adopted {
-		m.Kill()
-	}
-	for _, d := range a.desktops {
-		for _, m := range []guest.Control{d.machine, d.blank} {
-			if m != nil {
-				m.Kill()
-			}
-		}
-	}
-}
-
-// leased passes the node's lease on to the desktops that the ledger lets it run (L1).
-func (a *Agent) leased(until clock.Time) {
-	if !a.standing.Allows(until) {
-		return
-	}
-	a.lease = until
-	if a.joined == 0 {
-		a.inherits = a.cfg.Intact && a.ledger.Guarded()
-		a.ledger.Join(slices.Collect(maps.Values(a.met))...)
-		return
-	}
-	if until <= a.now() { // it has come too late to let anything run
-		return
-	}
-	lapsed := a.now() >= a.passed
-	if a.passed = until; lapsed {
-		a.leasedSince = a.now()
-	}
-	for _, d := range a.lessees {
-		d.renew(lapsed)
-	}
-	a.lessees = slices.DeleteFunc(a.lessees, func(d *desktop) bool {
-		d.enlisted = d.leasing()
-		return !d.enlisted
-	})
-	a.failureDetector.leased()
 }
 
 func (a *Agent) elected() {

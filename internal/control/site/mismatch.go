@@ -87,3 +87,12 @@ func (m *mismatches) heard(msg MismatchHeard) {
 		port.ProposeOnce(m.node, ledger.MismatchDelivered(msg), nil)
 	}
 }
+
+func (m *mismatches) receive(msg any) {
+	switch msg := msg.(type) {
+	case Mismatch:
+		m.came(msg)
+	case MismatchHeard:
+		m.heard(msg)
+	}
+}

@@ -141,3 +141,23 @@ func (a *Agent) confirmed(from cluster.Node, c handoff.Closed) {
 		port.ProposeOnce(a.node, ledger.Forget{Name: c.Desktop, Epoch: c.Epoch}, nil)
 	}
 }
+
+// cutoverCame takes a message about an attempt, for the site or for one of this node's parties to it.
+func (a *Agent) cutoverCame(from cluster.Member, msg handoff.Message) {
+	switch msg := msg.(type) {
+	case handoff.Inquiry:
+		a.inquired(from.Node, msg)
+	case handoff.Doubt:
+		a.doubted(from.Node, msg)
+	case handoff.Cede:
+		a.ceded(from.Node, msg)
+	case handoff.Verdict:
+		a.judged(from.Node, msg)
+	case handoff.Closed:
+		a.confirmed(from.Node, msg)
+	case handoff.Vote:
+		a.voted(from, msg)
+	default:
+		a.attempted(from, msg)
+	}
+}

@@ -115,3 +115,12 @@ func (s *orderRunner) pausedHeard(from cluster.Node, msg PausedHeard) {
 		s.agent.Propose(ledger.PauseDelivered{Site: from.Site(), Issued: msg.Issued}, nil)
 	}
 }
+
+func (s *orderRunner) receive(from cluster.Node, msg any) {
+	switch msg := msg.(type) {
+	case Paused:
+		s.paused(from, msg)
+	case PausedHeard:
+		s.pausedHeard(from, msg)
+	}
+}

@@ -89,7 +89,6 @@ func newSite(t *testing.T) (shelves []shelf, layers []page.Hash, content []byte)
 		var transport *wan.Transport
 		link := uplink.New(uplink.Config{
 			Self: c.Node, Send: func(to cluster.Node, payload []byte) { transport.Send(to, wan.Datagram, payload) },
-			Version: func(to cluster.Node) int { return transport.Agreed(to) },
 			Site: func() (cluster.Node, policy.Uplink) {
 				return roster.Nodes(c.Node.Site())[0], policy.Uplink{Rate: 100 * policy.Mbit}
 			},

@@ -13,7 +13,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/move/session"
 	"github.com/driftdesk/driftdesk/internal/move/source"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
-	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
@@ -22,7 +21,7 @@ func newTransfer(t *testing.T) *transfer {
 	links := map[cluster.Node]*uplink.Link{}
 	for _, self := range []cluster.Node{"a/1", "b/1"} {
 		links[self] = uplink.New(uplink.Config{
-			Self: self, Version: func(cluster.Node) int { return wan.Version },
+			Self: self,
 			Send: func(to cluster.Node, payload []byte) { links[to].Receive(self, payload) },
 			Site: func() (cluster.Node, policy.Uplink) {
 				return self, policy.Uplink{Rate: 100 * policy.Mbit, OnTime: time.Hour}

@@ -5,13 +5,10 @@ import (
 	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
-// briefSince is the protocol version from which messages leave out their fields' names.
-// A busy link carries hundreds a second, and the names were more than half of each.
-const briefSince = 2
-
-var messages = wire.NewUnion(map[byte]any{1: policy.Demand{}, 2: policy.Grant{}, 3: briefDemand{}, 4: briefGrant{}})
+var messages = wire.NewUnion(map[byte]any{3: briefDemand{}, 4: briefGrant{}})
 
 // These are encoded as arrays of their fields. A new field goes at the end.
+// A busy link carries hundreds a second, and the names would be more than half of each.
 type (
 	briefDemand policy.Demand
 	briefGrant  policy.Grant
@@ -34,15 +31,13 @@ func (g briefGrant) MarshalCBOR() ([]byte, error)  { return wire.Append(nil, g.f
 func (d *briefDemand) UnmarshalCBOR(data []byte) error { return wire.DecodeArray(data, d.fields()) }
 func (g *briefGrant) UnmarshalCBOR(data []byte) error  { return wire.DecodeArray(data, g.fields()) }
 
-// encode returns a Demand or a Grant as a node of the given version reads it.
-func encode(msg any, version int) []byte {
-	if version >= briefSince {
-		switch m := msg.(type) {
-		case policy.Demand:
-			msg = briefDemand(m)
-		case policy.Grant:
-			msg = briefGrant(m)
-		}
+// encode returns a Demand or a Grant as it is sent.
+func encode(msg any) []byte {
+	switch m := msg.(type) {
+	case policy.Demand:
+		msg = briefDemand(m)
+	case policy.Grant:
+		msg = briefGrant(m)
 	}
 	return messages.Append(nil, msg)
 }

@@ -35,9 +35,6 @@ type Config struct {
 	// Send carries a datagram to another node's Receive, or loses it.
 	Send func(to cluster.Node, payload []byte)
 
-	// Version returns that of the protocol in which to send a node messages.
-	Version func(to cluster.Node) int
-
 	// Site returns the node that schedules this site's uplink, if one is known, and what the operator has said about the uplink.
 	Site func() (scheduler cluster.Node, _ policy.Uplink)
 }
@@ -87,7 +84,7 @@ func (l *Link) send(to cluster.Node, msg any) {
 	if to == l.cfg.Self {
 		l.receive(to, msg)
 	} else if to != "" {
-		l.cfg.Send(to, encode(msg, l.cfg.Version(to)))
+		l.cfg.Send(to, encode(msg))
 	}
 }
 

@@ -36,7 +36,7 @@ func newMesh(t *testing.T) *mesh {
 	for site, mbit := range map[cluster.Node]int64{"a": 100, "b": 50, "c": 100} {
 		for _, self := range []cluster.Node{site + "/1", site + "/2"} {
 			m.links[self] = New(Config{
-				Self: self, Version: func(to cluster.Node) int { return int(to[len(to)-1] - '0') }, // so that both versions are in use
+				Self: self,
 				Send: func(to cluster.Node, payload []byte) {
 					if m.up(self) && m.up(to) {
 						m.links[to].Receive(self, payload)
@@ -162,8 +162,7 @@ func FuzzMessages(f *testing.F) {
 		policy.Demand{Seq: 1, Need: policy.Need{Floor: -mib, Worth: math.NaN()}},
 		policy.Demand{Seq: 1, Limit: -mib},
 	} {
-		f.Add(encode(msg, briefSince-1))
-		f.Add(encode(msg, briefSince))
+		f.Add(encode(msg))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		usual := policy.Uplink{Rate: 100 * policy.Mbit, CopyAhead: true}

@@ -1,0 +1,85 @@
+package site
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// Config says what an Agent works with. Its functions are called on the loop, and must not block.
+type Config struct {
+	Self          cluster.Member
+	Roster        *cluster.Roster
+	Release       string
+	Memory        int64 // for desktops
+	FailoverAfter time.Duration
+	SnapshotEvery uint64 // entries of the ledger; zero for the default
+
+	// LeaseLoop, unless it is nil, is Loop at a higher priority, for the work that the node's lease waits for.
+	LeaseLoop loop.Loop
+
+	Loop loop.Loop
+	Rand *rand.Rand
+	Log  *slog.Logger
+	FS   vfs.FS
+	Dir  string
+
+	// LedgerFS is FS with a claim on the last of its space.
+	LedgerFS vfs.FS
+
+	// SpillDir, on SpillFS, is in memory and outlives the daemon. It holds writes that this node's disk is slow to take.
+	// MarkDir, beside it, says how far the ledger and each replica have come.
+	SpillFS           vfs.FS
+	SpillDir, MarkDir string
+	SpillLimit        int // bytes for one desktop; zero for the default
+
+	// Intact means that an earlier daemon ran in this incarnation, and left Adopted (X2).
+	Intact  bool
+	Adopted []guest.Control
+
+	// Stragglers counts the processes that it also left, and that have yet to say which desktops they are. See AdoptLate.
+	Stragglers int
+
+	// Served means that Admitted has been called for this node before, whatever has become of Dir since.
+	Served bool
+
+	// Send carries one of Messages to another node, or loses it.
+	Send func(to cluster.Node, msg any)
+
+	// Boot creates a guest, paused, to boot the desktop in.
+	Boot func(d *ledger.Desktop, done func(guest.Control, error))
+
+	// Erase durably removes what the node holds of a deleted desktop besides its replica. It alone is called off the loop, and again after an error.
+	Erase func(ledger.Erasure) error
+
+	// HasLayers, unless it is nil, reports whether the node has all of an image's layers.
+	HasLayers func([]page.Hash) bool
+
+	// Rest, unless it is nil, returns how long to hold back after a piece of repair or compaction that took so long.
+	Rest func(took time.Duration) time.Duration
+
+	// Remaining, unless it is nil, returns the bytes that a desktop's move has yet to send, once it is under way.
+	Remaining func(name string) (bytes int64, ok bool)
+
+	// Stuck, unless it is nil, reports whether a desktop's move cannot send, for anything but its turn on a link.
+	Stuck func(name string) bool
+
+	// PutBack, unless it is nil, reports whether the machine is known to have been loaded from a snapshot in this incarnation.
+	PutBack func() bool
+
+	// Admitted is called once the data folder is fit to be trusted by a later daemon of this incarnation.
+	Admitted func()
+
+	// Changed is called when a record has changed, from the time that the agent has joined its site.
+	Changed func(*ledger.Desktop)
+
+	// Failed is called when the daemon cannot go on.
+	Failed func(error)
+}

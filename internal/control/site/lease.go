@@ -1,0 +1,57 @@
+package site
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest"
+)
+
+// leased passes the node's lease on to the desktops that the ledger lets it run (L1).
+func (a *Agent) leased(until clock.Time) {
+	if !a.standing.Allows(until) {
+		return
+	}
+	a.lease = until
+	if a.joined == 0 {
+		a.inherits = a.cfg.Intact && a.ledger.Guarded()
+		a.ledger.Join(slices.Collect(maps.Values(a.met))...)
+		return
+	}
+	if until <= a.now() { // it has come too late to let anything run
+		return
+	}
+	lapsed := a.now() >= a.passed
+	if a.passed = until; lapsed {
+		a.leasedSince = a.now()
+	}
+	for _, d := range a.lessees {
+		d.renew(lapsed)
+	}
+	a.lessees = slices.DeleteFunc(a.lessees, func(d *desktop) bool {
+		d.enlisted = d.leasing()
+		return !d.enlisted
+	})
+	a.failureDetector.leased()
+}
+
+func (a *Agent) quit(err error) {
+	a.halt()
+	a.cfg.Failed(err)
+}
+
+// halt ends the node's desktops, and its part in its site.
+func (a *Agent) halt() {
+	a.joined = 0
+	for _, m := range a.cfg.Adopted {
+		m.Kill()
+	}
+	for _, d := range a.desktops {
+		for _, m := range []guest.Control{d.machine, d.blank} {
+			if m != nil {
+				m.Kill()
+			}
+		}
+	}
+}
