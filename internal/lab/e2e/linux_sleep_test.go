@@ -3,6 +3,9 @@
 package e2e
 
 import (
+	"bufio"
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,9 +17,14 @@ import (
 func TestAUsersConnectionWakesAGuestThatHasSuspendedItself(t *testing.T) {
 	takeTurn(t)
 	s := emptyWorld(t).bootServer(testbed.Options{Sites: threeSites(), Loopback: true})
-	// It sleeps again if the end of this session wakes it.
-	s.run(`(while :; do sleep 2; echo freeze >/sys/power/state; done) </dev/null >/dev/null 2>&1 &`)
-	s.eventually(func(c *assert.CollectT) {
-		require.NotEqual(c, "0", s.run("cat /sys/power/suspend_stats/success"))
-	})
+	require.Equal(t, "1", s.run("sleep 1; echo freeze >/sys/power/state; cat /sys/power/suspend_stats/success"), "a client that only waits")
+
+	// This time no connection is open.
+	console := s.user.connect(s.name, "--follow=false", "--service", "console").open()
+	_, err := io.WriteString(console, "echo aslee''p; echo freeze >/sys/power/state; touch /tmp/woken\n")
+	require.NoError(t, err)
+	for lines := bufio.NewScanner(console); !strings.Contains(lines.Text(), "asleep"); {
+		require.True(t, lines.Scan(), lines.Err())
+	}
+	s.eventually(func(c *assert.CollectT) { assert.Contains(c, s.run("ls /tmp"), "woken") })
 }

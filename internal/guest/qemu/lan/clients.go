@@ -90,8 +90,7 @@ func (l *LAN) takeInput(conn Conn, from netip.Addr) (ok bool) {
 		if !ip.IsValid(len(ip)) || guestnet.Addr(ip.SourceAddress()) != from {
 			return false
 		}
-		written := l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip))
-		if l.knocks.note(ip, written, time.Now()); !written {
+		if l.knocks.note(ip, time.Now()); !l.Card.write(l.wrap(header.IPv4ProtocolNumber, ip)) {
 			break
 		}
 		l.trackClient(ip)

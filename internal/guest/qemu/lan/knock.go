@@ -20,7 +20,8 @@ const (
 	givenUpAfter = 3 * time.Minute
 )
 
-// knocks are clients' packets that the guest must answer or has no room for, and since which it has sent nothing at all.
+// knocks are clients' packets since which the guest has sent nothing at all. Even a keep-alive counts,
+// since it is all that comes from a client that waits for the rest of an answer.
 type knocks struct {
 	first, last time.Time // zero if there is none
 	asked       time.Time // for its address
@@ -34,8 +35,7 @@ type attempt struct {
 	sequence uint32
 }
 
-// note follows a client's packet, which the card may have had no room for.
-func (k *knocks) note(ip header.IPv4, written bool, now time.Time) {
+func (k *knocks) note(ip header.IPv4, now time.Time) {
 	segment, _, ok := segmentOf(ip)
 	if ok && segment.Flags().Contains(header.TCPFlagSyn) {
 		if len(k.tried) == 0 || len(k.tried) > maxFlows {
@@ -45,8 +45,6 @@ func (k *knocks) note(ip header.IPv4, written bool, now time.Time) {
 		if k.tried[a] = cmp.Or(k.tried[a], now); k.first.IsZero() && now.Sub(k.tried[a]) > eagerFor {
 			return
 		}
-	} else if written && (!ok || len(segment.Payload()) == 0) {
-		return
 	}
 	if k.last = now; k.first.IsZero() {
 		k.first, k.asked = now, now

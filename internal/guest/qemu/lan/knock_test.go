@@ -17,14 +17,14 @@ func TestAGuestIgnoresAClientOnlyUntilItSendsAnything(t *testing.T) {
 	send := func(flags header.TCPFlags) {
 		c.input = guestnet.AppendChunk(nil, tcpPacket(guestnet.Address(address), guestnet.Address(guestnet.Guest), header.TCPFields{Flags: flags}, nil))
 		l.Serve(c)
+		l.knocks.asked = time.Now().Add(time.Hour) // however slow this test is
 		require.NotNil(t, l.heard())
 	}
-	send(header.TCPFlagAck)
-	require.Zero(t, l.Ignored(), "that needs no answer")
-	send(header.TCPFlagSyn)
+	require.Zero(t, l.Ignored())
+	send(header.TCPFlagAck) // as a keep-alive is
 	require.Positive(t, l.Ignored())
+	l.knocks.asked = time.Time{}
 
-	l.followKnocks(time.Now().Add(arpEvery))
 	request := header.ARP(l.heard())
 	require.Equal(t, header.ARPRequest, request.Op())
 	require.Equal(t, guestnet.Guest, netip.AddrFrom4([4]byte(request.ProtocolAddressTarget())))
@@ -35,7 +35,7 @@ func TestAGuestIgnoresAClientOnlyUntilItSendsAnything(t *testing.T) {
 	require.Zero(t, l.Ignored())
 	require.True(t, l.HasSpoken())
 
-	l.knocks.tried[attempt{}] = time.Now().Add(-2 * eagerFor)
+	l.knocks.tried = map[attempt]time.Time{{}: time.Now().Add(-2 * eagerFor)}
 	send(header.TCPFlagSyn)
 	require.Zero(t, l.Ignored(), "a late repeat leaves a sleeping guest alone")
 
