@@ -3,6 +3,10 @@
 **The problem.** With a real viewer, German arrived with letters missing, the pointer was up to 640 pixels off, and a key repeated through an outage. The relay had only been tried with American text.
 It was read against RFC 6143 and the sources of QEMU 7.2, TigerVNC 1.12 and noVNC 1.7, and then run with those viewers and noVNC 1.3 under Xvfb, with the guest kernel's input events as the judge.
 
+In the end a Debian 12 guest ran X at 1400 by 1050 with a German layout. TigerVNC typed `Grüße zy-#+äö@/€<é` exactly, and so did symbols through `vnc-de`. Five positions landed within a pixel. Caps Lock held through a move, one tap before an outage of 8 s typed one character, and a change to 64 colours over scrolling noise kept the viewer.
+
+noVNC 1.3 has no ZRLE, and its raw decoder sets the alpha bytes at the start of its queue in place of the rectangle's. That is why it draws garbage. Its input is right.
+
 ## Keys
 
 | Option | Verdict |

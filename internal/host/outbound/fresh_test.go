@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,13 @@ func TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease(t *testing.T) {
 	ours, theirs := net.Pipe()
 	var dialed atomic.Bool
 	verdicts := make(chan bool)
+	answer := func(confirmed bool) {
+		select {
+		case verdicts <- confirmed:
+		case <-time.After(patience):
+			t.Fatal("the daemon has not asked")
+		}
+	}
 	f := serving(t, Config{
 		Allow: []config.Target{{Range: netip.PrefixFrom(far.Addr(), 32)}},
 		Dial:  func(context.Context, string, string) (net.Conn, error) { dialed.Store(true); return theirs, nil },
@@ -33,18 +41,18 @@ func TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease(t *testing.T) {
 			}
 		},
 	})(false, far)
-	verdicts <- false
-	verdicts <- false
+	answer(false)
+	answer(false)
 	require.False(t, dialed.Load())
-	verdicts <- true
+	answer(true)
 	require.Empty(t, f.receive())
 
 	// A write to the pipe would wait for its reader, so the daemon has made none while it asks again.
 	burst := slices.Repeat([][]byte{bytes.Repeat([]byte("x"), 1000)}, 20)
 	for range 2 {
 		f.send(burst...)
-		verdicts <- false
-		verdicts <- true
+		answer(false)
+		answer(true)
 		_, err := io.ReadFull(ours, make([]byte, 20_000)) // for which one confirmation does
 		require.NoError(t, err)
 	}

@@ -205,11 +205,14 @@ record 'AT Translated' keyboard; record 'Virtio Tablet' tablet; (cat /dev/tty1 >
 	s.points(20, 380)
 
 	s.keys(keyCtrl, keyA)
-	s.gets(keyCtrl, keyA)
+	s.eventually(func(c *assert.CollectT) {
+		keys, _ := s.events(c, "keyboard")
+		assert.Contains(c, keys, keyA)
+	})
 	require.NoError(t, screens.process.Signal(syscall.SIGSTOP))
 	defer screens.process.Signal(syscall.SIGCONT) //nolint:errcheck // it has been sent already, unless the test has failed
 	s.keys(-keyA, -keyCtrl)
-	s.gets(-keyA, -keyCtrl)
+	s.gets(keyCtrl, keyA, -keyA, -keyCtrl)
 	require.NoError(t, screens.process.Signal(syscall.SIGCONT))
 	s.keys(keyZ, -keyZ)
 	s.gets(keyZ, -keyZ)

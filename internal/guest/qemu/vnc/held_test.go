@@ -46,9 +46,7 @@ func TestInputThatWaitsKeepsItsModifiersThroughAnOutage(t *testing.T) {
 func TestAKeyIsLetGoForAViewerThatHangsBehindALiveClient(t *testing.T) {
 	r := typing(t)
 	r.gives("+ffff", key(deleteSym, true))
-	for _, f := range r.relay.feeds {
-		f.heard = time.Now().Add(-goneAfter)
-	}
+	r.hungFor = time.Hour + goneAfter
 	r.gives("-ffff")
 }
 

@@ -115,7 +115,7 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 		}
 	}
 	fresh := down && !slices.Contains(f.held, k)
-	if fresh && (position == 0 || !v.Flags.has(takesLights)) && !v.matchLocks(f, sym, needed) {
+	if fresh && (position == 0 || v.Lights == 0) && !v.matchLocks(f, sym, needed) {
 		return false
 	}
 	if down {

@@ -132,7 +132,10 @@ func TestLocksAreTurnedForAViewerThatTakesNoLights(t *testing.T) {
 func TestALockThatTheGuestTurnedWithNoViewerThereIsKnownByTheFirstKey(t *testing.T) {
 	r := newRig(t)
 	r.server.light(capsLock)
-	r.open(keyPositions)
+	r.open(keyPositions, ledState) // of which it has yet to be told
+	for _, f := range r.relay.feeds {
+		f.opened = time.Now().Add(time.Hour) // however late the report is
+	}
 	r.gives("+3a -3a +1e -1e", tapAt(0x1e, 'a'))
 }
 

@@ -72,7 +72,7 @@ func implied(sym uint32, at level) (lock lights, on bool) {
 	return 0, false
 }
 
-// matchLocks is for a viewer that cannot be told of the lights, and whose user may have turned a lock in another window.
+// matchLocks is for a viewer that has not been told of the lights, and whose user may have turned a lock in another window.
 // It reports whether the guest's locks suit a keysym at that level, and otherwise turns one or waits to hear of them.
 func (v *viewer) matchLocks(f *feed, sym uint32, at level) bool {
 	lock, on := implied(sym, at)

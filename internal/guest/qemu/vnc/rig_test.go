@@ -121,15 +121,16 @@ type rig struct {
 	relay  *Relay
 	beside *rig // another viewer of that relay, which is served first
 
-	input  []byte
-	output bytes.Buffer
-	room   int
-	state  [session.StateSize]byte
-	ended  bool
-	closed bool
-	silent time.Duration
-	layout Layout
-	locks  Locks
+	input   []byte
+	output  bytes.Buffer
+	room    int
+	state   [session.StateSize]byte
+	ended   bool
+	closed  bool
+	silent  time.Duration
+	hungFor time.Duration // beyond an hour
+	layout  Layout
+	locks   Locks
 
 	news     []any // the pseudo-encodings that it has been sent, and each state of the lights
 	format   pixelFormat
@@ -189,6 +190,9 @@ func (r *rig) Write(p []byte) {
 }
 
 func (r *rig) turn() {
+	for _, f := range r.relay.feeds {
+		f.heard = time.Now().Add(time.Hour - r.hungFor) // so that no delay of the test passes for one of the viewer
+	}
 	for _, viewer := range []*rig{r.beside, r} {
 		if viewer != nil && !viewer.closed {
 			viewer.room = MinRoom

@@ -15,6 +15,8 @@ func TestAnUpdateEndsInTheFormatInWhichItBegan(t *testing.T) {
 				r := newRig(t)
 				r.move(size{200, 200})
 				r.open(encoding)
+				r.look(func(int) {})
+				r.until(func() bool { return len(r.relay.leaving) == 0 })
 				old := r.look(func(i int) {
 					if i == 0 {
 						r.send([4]byte{setPixelFormat}, pixelFormat{Bits: 16}, [4]byte{setPixelFormat}, small, keyAt(0x1e, false))

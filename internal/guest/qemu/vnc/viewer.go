@@ -58,7 +58,7 @@ type state struct {
 	Positions [4]uint8 // of the modifiers that are down, of those that came with one
 	Dropped   uint8    // buttons that were let go for it, and that it still holds
 	OwedPixel uint8    // the bytes of a pixel in the update under way, if Format has changed since that began
-	Lights    lights   // as it was last told
+	Lights    lights   // as it was last told, or zero
 	Flags     flags
 }
 
@@ -225,7 +225,9 @@ func (v *viewer) configure(message []byte) error {
 	_, _ = binary.Decode(message[4:], be, encodings) // that is their length
 	v.ZRLE, v.Resizes = slices.Contains(encodings, zrleEncoding), slices.Contains(encodings, desktopSize)
 	v.Flags.set(takesPositions, slices.Contains(encodings, keyPositions))
-	v.Flags.set(takesLights, slices.Contains(encodings, ledState))
+	if v.Flags.set(takesLights, slices.Contains(encodings, ledState)); !v.Flags.has(takesLights) {
+		v.Lights = 0
+	}
 	return nil
 }
 
