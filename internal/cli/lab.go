@@ -2,9 +2,7 @@ package cli
 
 import (
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -30,11 +28,6 @@ and each site a shaped uplink. Otherwise the nodes run on loopback.`,
 func inLab(cmd *cobra.Command, run func(cmd *cobra.Command, dir string, args []string) error) *cobra.Command {
 	dir := cmd.Flags().String("dir", "", "the `DIR` that holds the nodes' data (default ~/.cache/driftdesk/lab)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes ends the command as Ctrl-C does, unless under nohup
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
-			defer stop()
-			cmd.SetContext(ctx)
-		}
 		if *dir != "" {
 			return run(cmd, *dir, args)
 		}

@@ -15,7 +15,7 @@ func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node, or drain or remove one",
-		Long: `Run one node from its TOML file, until SIGINT or SIGTERM.
+		Long: `Run one node from its TOML file, until SIGINT, SIGTERM or SIGHUP.
 
 Its desktops outlive the daemon. They stop within 2 s, and go on with their memory
 if a daemon is started again before failover_after.

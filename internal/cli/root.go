@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +20,11 @@ import (
 // Run carries out a command line, without the program's name, and returns its exit code.
 // Commands take the end of ctx as an interrupt.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes ends the command as Ctrl-C does, unless under nohup
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	root := newRootCommand()
 	root.SetArgs(append([]string{}, args...)) // for nil, Cobra would read os.Args
 	root.SetOut(stdout)

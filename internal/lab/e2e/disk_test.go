@@ -3,6 +3,9 @@
 package e2e
 
 import (
+	"bufio"
+	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +48,23 @@ func TestADiskThatWasOpenBeforeItsGuestRanIsNeverWrittenAfter(t *testing.T) {
 	_, err = stream.Receive()
 	require.ErrorContains(t, err, "started or stopped since its disk was opened")
 	require.NoError(t, alice.open(nil).device.ReadAt(w.soon(), make([]byte, page.Size), 0))
+}
+
+func TestDiskServeLeavesNothingWhenItsTerminalIsClosed(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice")
+	folder, user := t.TempDir(), w.on("north/1")
+	cmd := user.command(w.soon(), "disk", "serve", "alice")
+	cmd.Env = append(cmd.Env, "XDG_RUNTIME_DIR="+folder)
+	stdout, err := cmd.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, user.start(cmd))
+	_, err = bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+
+	require.NoError(t, cmd.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, cmd.Wait())
+	left, err := os.ReadDir(folder)
+	require.NoError(t, err)
+	require.Empty(t, left)
 }
