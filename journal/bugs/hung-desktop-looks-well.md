@@ -16,6 +16,9 @@ From the ledger it reaches every view. The API has one field, `trouble`, for eve
 | Keep it out of the ledger, and ask the host | Lists and alarms are answered by any node, and the event would be lost. |
 | Reboot a desktop that hangs | That loses its memory for certain, and a stopped process may go on. |
 
+**Missed at first.** A restart of the host's daemon ended the alarm, since the new one cannot adopt a hung process, and `desktop show` said that there was none. A tester who combined the two faults found that.
+A desktop that waits for such a process now has that as its trouble, which `TestAGuestThatIsSlowToAnswerANewDaemonIsWaitedFor` checks.
+
 **Cost.** The host reads each guest's page a few times a second. A stand-in that waits for its disk at boot wakes every 2 s.
 
 **Test.** `TestAGuestThatDoesNotRunIsToldOfAndLeftAlone` in the simulation, `TestAGuestThatMayRunAndDoesNotSaysWhy`, and `TestTheConsoleSaysWhyADesktopDoesNotRun` in Chromium.

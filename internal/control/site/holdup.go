@@ -84,10 +84,14 @@ func (a *Agent) followHoldups() {
 
 // guestTrouble is empty in a ledger that is too old to record it.
 func (d *desktop) guestTrouble() string {
-	if d.machine == nil || d.record.Stopped || d.agent.ledger.Version < ledger.Version4 {
-		return ""
+	switch {
+	case d.record.Stopped || d.agent.ledger.Version < ledger.Version4:
+	case d.machine != nil:
+		return d.machine.Trouble()
+	case d.record.Started && d.agent.cfg.Stragglers > 0:
+		return "no process of it has answered its host's new daemon"
 	}
-	return d.machine.Trouble()
+	return ""
 }
 
 // reportHoldup keeps the ledger up to date with what keeps the desktop from running. An end is told at once.

@@ -41,6 +41,7 @@ func TestAGuestThatIsSlowToAnswerANewDaemonIsWaitedFor(t *testing.T) {
 	w.hit(w.StopDaemon, host)()
 	require.NoError(t, w.WaitReady(w.soon()))
 	require.Contains(t, w.log(host), "cannot adopt a guest yet")
+	w.alarm(host.Site(), "does not run because no process of it has answered.*: alice")
 	require.NoError(t, syscall.Kill(guests[0], syscall.SIGCONT))
 	w.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, d.show().GetState())
