@@ -103,6 +103,7 @@ func Open(cfg Config) (*Agent, error) {
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },
 		Changed: a.changed,
+		Alike:   func() bool { return a.member.Alike() },
 	})
 	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {
 		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {
