@@ -65,6 +65,10 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [late-orders](late-orders.md) | Commands that arrive after later ones |
 | [deletion](deletion.md) | Deleting, restoring and erasing |
 | [dead-connections](dead-connections.md) | Noticing that a connection between nodes is dead |
+| [cutting-the-control-plane](cutting-the-control-plane.md) | Cutting the control plane by subject |
+| [outbox](outbox.md) | One outbox |
+| [pinned-replay](pinned-replay.md) | Keeping old ledgers' replay fixed |
+| [vouching](vouching.md) | Confirming a lease without one's own clock |
 
 ## Failures and overload
 
@@ -83,6 +87,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-cores](busy-cores.md) | When CPU runs out before the link does |
 | [rush-cost](rush-cost.md) | What the daemons spend in a rush, and what they can leave until later |
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
+| [crowd-of-creates](crowd-of-creates.md) | A crowd of creates |
+| [detours](detours.md) | Going round a cut path |
 
 ## Against losing a good copy
 
@@ -94,6 +100,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
+| [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 
 ## Storage
 
@@ -118,6 +125,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [stand-in](stand-in.md) | The test guest |
 | [services](services.md) | Its key-value store and notes, and the demo |
 | [notes-page](notes-page.md) | Why the notes page stopped merging texts |
+| [viewer-input](viewer-input.md) | What a viewer's keys and pointer become |
 
 ## Users
 
@@ -127,6 +135,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [leaving-a-gateway](leaving-a-gateway.md) | False changes of gateway, and the causes of users' long waits |
 | [following](following.md) | When a desktop should follow its user |
 | [user-tokens](user-tokens.md) | Tokens that can be revoked without a global quorum |
+| [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
+| [user-records](user-records.md) | A record of each user |
 
 ## Operating a cluster
 
@@ -181,6 +191,9 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [sweeps](sweeps.md) | Varying the rush hour's assumptions |
 | [northlake](northlake.md) | A whole city's sites on one machine |
 | [separate-machines](separate-machines.md) | Driving a cluster on other machines |
+| [calendars-on-real-nodes](calendars-on-real-nodes.md) | Playing a calendar on real nodes |
+| [calendars](calendars.md) | Calendars |
+| [month-simulator](month-simulator.md) | Simulating a month |
 
 ## Older names
 
@@ -217,6 +230,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-unusable-site](bugs/bulk-create-unusable-site.md) | A sheet was half carried out, and reported as refused |
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
+| [catching-up-node-refuses-moves](bugs/catching-up-node-refuses-moves.md) | A site took moves while a node was down, and refused them while it repaired |
 | [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
 | [clients-stick-to-site-that-cannot-reach-desktop](bugs/clients-stick-to-site-that-cannot-reach-desktop.md) | `connect` and `disk serve` stayed with a node that could not reach the desktop's site |
@@ -228,6 +242,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
+| [connect-buries-reason](bugs/connect-buries-reason.md) | A user could not see why a stopped desktop did not answer |
 | [connect-fails-at-cut-off-site](bugs/connect-fails-at-cut-off-site.md) | `connect` gave up when the nearest site was cut off |
 | [connect-hangs-after-declare-lost](bugs/connect-hangs-after-declare-lost.md) | connect hung once its desktop had resumed in an old epoch |
 | [connect-keeps-old-gateways](bugs/connect-keeps-old-gateways.md) | connect never learned of new nodes |
@@ -236,8 +251,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-drops-slow-reader](bugs/console-drops-slow-reader.md) | A console's reader that fell 1 MiB behind was disconnected |
 | [console-figures](bugs/console-figures.md) | The console's figures differed from the commands' |
 | [console-late-undrain](bugs/console-late-undrain.md) | A late Undrain from the console undid a later drain |
+| [console-misleads-about-orders](bugs/console-misleads-about-orders.md) | The console misled about moves, drains and forecasts |
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
+| [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
@@ -250,9 +267,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [dead-site-keeps-client](bugs/dead-site-keeps-client.md) | `connect` took ten seconds to leave a site that had died |
 | [dead-sockets-block-each-other](bugs/dead-sockets-block-each-other.md) | Commands that started together failed to replace their dead sockets |
 | [deaf-qemu-blocks-supervisor](bugs/deaf-qemu-blocks-supervisor.md) | A viewer's input could hold up a guest's supervisor |
+| [debian-image-lacks-updates](bugs/debian-image-lacks-updates.md) | The Debian image lacked security updates, and never booted a newer kernel |
 | [declare-lost-misses-moving-desktop](bugs/declare-lost-misses-moving-desktop.md) | `declare-lost` missed a desktop that moved while it asked |
 | [declare-lost-silent-third-site](bugs/declare-lost-silent-third-site.md) | `declare-lost` resumed a desktop that ran at a silent site |
+| [default-guest-ruins-disk](bugs/default-guest-ruins-disk.md) | With no guest named, the stand-in wrote over a real image's disk |
 | [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
+| [deletion-dies-with-its-site](bugs/deletion-dies-with-its-site.md) | A desktop that was deleted at a site which was then lost could be recovered |
+| [demo-leaves-folder](bugs/demo-leaves-folder.md) | Closing the demo's terminal left 404 MB behind |
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
 | [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
@@ -260,6 +281,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
 | [disk-served-before-verdict](bugs/disk-served-before-verdict.md) | A disk could be served by the record from before its desktop arrived |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
+| [dns-first-server-only](bugs/dns-first-server-only.md) | Guests had no DNS while the node's first name server was down |
 | [doctor-port-in-use](bugs/doctor-port-in-use.md) | The doctor could fail a sound machine, by chance |
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
@@ -289,6 +311,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |
 | [forks-share-a-term](bugs/forks-share-a-term.md) | Two ledgers that were forced from one index passed for one |
+| [format-change-breaks-viewer](bugs/format-change-breaks-viewer.md) | A change of colour depth during an update ended the viewer |
 | [full-desktop-drops-silent-client](bugs/full-desktop-drops-silent-client.md) | A full desktop dropped a client that had been silent for 5 s |
 | [full-disk-create-says-refused](bugs/full-disk-create-says-refused.md) | `desktop create` said that it was refused, and the desktop later ran |
 | [full-host-drain-never-pauses](bugs/full-host-drain-never-pauses.md) | A desktop whose write had met a full disk could not be drained |
@@ -301,14 +324,18 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
 | [guest-flows-never-freed](bugs/guest-flows-never-freed.md) | A hung server kept a guest's connections for ever |
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
+| [halted-vm-shown-running](bugs/halted-vm-shown-running.md) | A machine that QEMU had halted was listed as running |
+| [hangup-leaves-files](bugs/hangup-leaves-files.md) | Closing a terminal left `disk serve`'s folder behind |
 | [hangup-leaves-socket](bugs/hangup-leaves-socket.md) | A socket that `connect` left behind kept it from starting again |
 | [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
 | [harmless-plan-binds-nothing](bugs/harmless-plan-binds-nothing.md) | A plan that gave up nothing let `--yes` give up anything |
+| [held-key-repeats-in-outage](bugs/held-key-repeats-in-outage.md) | A key that was down as the network failed repeated until the user was back |
 | [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
+| [hung-desktop-looks-well](bugs/hung-desktop-looks-well.md) | A desktop whose process had hung was shown as running |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
 | [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
@@ -333,6 +360,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [later-backup-downs-site](bugs/later-backup-downs-site.md) | One node from a backup that a restore had undone took its site down |
 | [later-checkpoint-not-set-aside](bugs/later-checkpoint-not-set-aside.md) | A later checkpoint was dropped or replaced after a restore |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
+| [leader-off-wan-stops-moves](bugs/leader-off-wan-stops-moves.md) | One node off the WAN, or two that lose each other, closed a site to moves |
 | [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that has left can outlive its token |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
 | [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
@@ -371,12 +399,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
 | [old-finding-refuses-token](bugs/old-finding-refuses-token.md) | A host that lagged refused a token because it had once found it unknown |
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
-| [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended |
+| [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended. It went with protocol 2 |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
+| [out-of-reach-lists-healthy](bugs/out-of-reach-lists-healthy.md) | A search listed desktops at a dead site that had left it |
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
@@ -384,6 +413,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
+| [pointer-never-lines-up](bugs/pointer-never-lines-up.md) | The guest's pointer was hundreds of pixels from the user's |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
 | [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
@@ -392,6 +422,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [power-cut-holds-moves](bugs/power-cut-holds-moves.md) | A dry run did not say that a move would be held |
 | [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
+| [put-back-before-first-start](bugs/put-back-before-first-start.md) | A host that was put back to before a desktop's first boot emptied its disk |
 | [put-back-with-memory](bugs/put-back-with-memory.md) | A node that is put back with its memory can cost acknowledged writes |
 | [qemu-outruns-its-lease](bugs/qemu-outruns-its-lease.md) | A stale QEMU computed beside the new owner |
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
@@ -404,10 +435,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [recovery-boots-rotten-checkpoint](bugs/recovery-boots-rotten-checkpoint.md) | `desktop recover` used a rotten checkpoint while another node had it sound |
 | [recovery-drops-unseen-checkpoint](bugs/recovery-drops-unseen-checkpoint.md) | A recovery deleted a later checkpoint that the operator was not shown |
 | [recovery-forgets-first-user](bugs/recovery-forgets-first-user.md) | A recovered desktop had no user, or an earlier one |
+| [redo-doubles-notes](bugs/redo-doubles-notes.md) | Undo and redo garbled the notes after another tab's edit |
 | [refusals-blamed-on-link](bugs/refusals-blamed-on-link.md) | The report blamed an idle link for refusals |
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
 | [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
+| [reload-drops-last-copy](bugs/reload-drops-last-copy.md) | A tab could give up the last copy of notes that a recovery had lost |
 | [removal-skips-rebooting-node](bugs/removal-skips-rebooting-node.md) | A removal that waited for a disk went ahead once its node rebooted |
 | [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
 | [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
@@ -418,6 +451,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
 | [rest-before-restore-is-noticed](bugs/rest-before-restore-is-noticed.md) | The simulation came to rest before a restore had been noticed |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
+| [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
 | [restarts-erase-last-checkpoint](bugs/restarts-erase-last-checkpoint.md) | Restarting a standby's nodes in turn erased its last checkpoint |
 | [restore-undoes-assign](bugs/restore-undoes-assign.md) | Restoring a site gave a desktop back to its former user |
@@ -459,6 +493,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [site-recover-strands-names](bugs/site-recover-strands-names.md) | Forgotten desktops could be neither recovered, deleted nor created |
 | [site-removal-drops-last-copies](bugs/site-removal-drops-last-copies.md) | The steps for removing a site dropped last copies |
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
+| [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
 | [slow-exit-looks-like-crash](bugs/slow-exit-looks-like-crash.md) | A power-off during a move could be taken for a crash |
 | [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
@@ -466,6 +501,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
+| [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
@@ -496,10 +532,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
 | [v2-recover-strands-desktops](bugs/v2-recover-strands-desktops.md) | Desktops that a ledger of protocol version 2 had forgotten could never be recovered |
+| [viewer-layout-scrambled](bugs/viewer-layout-scrambled.md) | Keyboards that are not American typed the wrong characters |
 | [viewers-keys-go-wrong](bugs/viewers-keys-go-wrong.md) | A viewer's Shift was lost, and its keys were mixed with the next viewer's |
 | [vm-freeze-too-short](bugs/vm-freeze-too-short.md) | A virtual machine's reported freeze was too short |
 | [vm-unmovable-after-run-dir](bugs/vm-unmovable-after-run-dir.md) | A virtual machine could not move once `run_dir` had been emptied |
 | [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
+| [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
