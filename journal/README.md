@@ -188,6 +188,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [trace-replay](trace-replay.md) | Replaying a recorded desktop |
 | [small-guest](small-guest.md) | A small Linux guest for tests |
 | [earlier-figures](earlier-figures.md) | The measurements of builds that have been replaced |
+| [earlier-releases](earlier-releases.md) | The fixes that bd0bd81 and cf2d4c0 listed, and what they cost |
 | [sweeps](sweeps.md) | Varying the rush hour's assumptions |
 | [northlake](northlake.md) | A whole city's sites on one machine |
 | [separate-machines](separate-machines.md) | Driving a cluster on other machines |
