@@ -74,3 +74,23 @@ func TestMovesArriveWhileTwoNodesHaveLostEachOther(t *testing.T) {
 	}
 	w.whole()
 }
+
+func TestAMoveGoesOnWhenEitherEndLosesItsWANOnTheWay(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	for _, end := range []cluster.Site{north, south} {
+		w.each(string(end), func(w *world) {
+			d := w.boot(newName(), dense(48))
+			id := request(d, cluster.Node("south/1"))
+			began := w.carried(south)
+			require.Eventually(w.t, func() bool { return w.carried(south)-began > 4<<20 }, patience, poll)
+			if end == north {
+				w.cutNode(d.host(), string(south), cutWays["both ways"])
+			} else {
+				w.cutNode("south/1", string(north), cutWays["both ways"])
+			}
+			m := d.ends(id, arrived)
+			w.t.Logf("%d bytes in %v", m.GetBytesSent(), m.GetEnded().AsTime().Sub(m.GetRequested().AsTime()))
+			require.Zero(w.t, d.reboots())
+		})
+	}
+}
