@@ -94,3 +94,11 @@ func TestAMoveGoesOnWhenEitherEndLosesItsWANOnTheWay(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveArrivesWhileItsHostAndTheFarSchedulerHaveBothLostTheirWAN(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d, scheduler := w.boot("alice", light()), w.leaderOf(south)
+	w.cutNode(d.host(), string(south), cutWays["both ways"])
+	w.cutNode(scheduler, string(north), cutWays["both ways"])
+	d.tour(w.others(scheduler)[0])
+}

@@ -51,13 +51,14 @@ type Link struct {
 	mu       sync.Mutex
 	up, down policy.Schedule
 	flows    map[uint64]*Flow
+	passers  passers
 }
 
 // New returns a link that schedules nothing until it is run.
 func New(cfg Config) *Link {
 	return &Link{
 		unanswered: rate.NewLimiter(mostUnanswered, mostUnanswered/4),
-		cfg:        cfg, wake: make(chan struct{}, 1), flows: map[uint64]*Flow{}, users: meters{wake: make(chan struct{}, 1), all: map[route]*meter{}},
+		cfg:        cfg, wake: make(chan struct{}, 1), flows: map[uint64]*Flow{}, passers: passers{}, users: meters{wake: make(chan struct{}, 1), all: map[route]*meter{}},
 	}
 }
 
@@ -91,6 +92,12 @@ func (l *Link) send(to cluster.Node, msg any) {
 func (l *Link) receive(from cluster.Node, msg any) {
 	switch msg := msg.(type) {
 	case policy.Grant:
+		if msg.Flow.Node != l.cfg.Self {
+			if from.Site() == l.cfg.Self.Site() {
+				l.send(msg.Flow.Node, msg)
+			}
+			return
+		}
 		l.mu.Lock()
 		f := l.flows[msg.Flow.Number]
 		l.mu.Unlock()
@@ -106,7 +113,7 @@ func (l *Link) receive(from cluster.Node, msg any) {
 			return
 		}
 		l.mu.Lock()
-		if msg.Down {
+		if l.passers.note(clock.Now(), from, msg); msg.Down {
 			l.down.Take(clock.Now(), msg)
 		} else {
 			l.up.Take(clock.Now(), msg)
@@ -140,9 +147,14 @@ func (l *Link) Run(ctx context.Context) error {
 			again = time.After(policy.AdjustEvery)
 		}
 		rest := min(max(planGap, planRests*time.Since(began)), policy.AdjustEvery)
+		through := make([]cluster.Node, len(grants))
+		for i, g := range grants {
+			through[i] = l.passers.of(g.Flow)
+		}
 		l.mu.Unlock()
-		for _, g := range grants {
+		for i, g := range grants {
 			l.send(g.Flow.Node, g)
+			l.send(through[i], g)
 		}
 		time.Sleep(rest)
 	}
