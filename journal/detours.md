@@ -13,6 +13,9 @@ Only the last was built. The first two were judged by reading the code, since ne
 It needed little: datagrams could already be relayed, for RELEASE, and a knock was already answered, for `doctor`. Its number now names the third node, so that the answer comes back the same way.
 Nodes of protocol version 3 answer direct knocks and so are never detoured to, and a site that is being upgraded is no worse off than before.
 
+A tester's firewall dropped only TCP. Knocks were answered, and a host that was cut so from its leader lost its desktops' memory. So a dial that gets no answer, while a knock does, now sets the direct way's answers aside until a dial succeeds.
+That takes about 2 s, in which a lease may lapse. Between sites it is not enough, since knocks may choose a third node that the same firewall stops. Passing such a node over for 15 s was tried: 4 of 10 first visits then arrived within a minute, and the rest could not fetch their layer. That was not traced, and not kept. The simulation does not have this part.
+
 ## What knocks cost
 
 Bytes a second on an uplink for each of eight idle standbys, by `TestUnchangedStandbysCostTheirLinkLittle` and `TestWaitingStandbysCostTheirLinkLittle`. Their limit is 100.
@@ -31,4 +34,4 @@ Inside a site every way in use is tried four times a second, since a detour must
 
 - **Two third nodes**, for a node off the WAN at each end. An answer would then take another way than its knock, and a way that works in one direction only could be chosen. I thought that asking for another keeper after 15 s covered it, and a tester showed a host that could not hear the far scheduler. So a grant also goes back through the receiver once its flow's demands have come that way for 500 ms.
 - **Third sites.** A relay there would spend an uplink that no scheduler has granted.
-- **Faults that spare small UDP packets**, such as a wrong MTU. Rule X6 covers those between replicas, and a move goes onto a pair. A firewall that drops only TCP is not covered: a host that is cut so from its leader is failed over, and moves hang at a node that is cut so from the WAN. A failed dial could refute the direct way, but only a dial could then show it to be mended.
+- **Faults that spare small UDP packets**, such as a wrong MTU. Rule X6 covers those between replicas, and a move goes onto a pair.

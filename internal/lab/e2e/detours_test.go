@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -101,4 +103,23 @@ func TestAMoveArrivesWhileItsHostAndTheFarSchedulerHaveBothLostTheirWAN(t *testi
 	w.cutNode(d.host(), string(south), cutWays["both ways"])
 	w.cutNode(scheduler, string(north), cutWays["both ways"])
 	d.tour(w.others(scheduler)[0])
+}
+
+// It needs nft.
+func TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	d, leader := w.boot("alice", light()), w.leaderOf(north)
+	if d.host() == leader {
+		move(d, w.others(leader)[0])
+	}
+	host := d.host()
+	nft := func(rules string) { require.NoError(t, w.links().Do(host, exec.Command("nft", rules).Run)) }
+	nft(fmt.Sprintf("add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in ip saddr %s meta l4proto tcp drop",
+		netip.MustParseAddrPort(w.nodes[leader].APIListen).Addr()))
+	w.alarm(north, fmt.Sprintf("%s has no direct path to %s", host, leader))
+	d.writes()
+	move(d, south)
+	require.Zero(t, d.reboots())
+	nft("delete table ip f")
+	w.whole()
 }

@@ -60,6 +60,7 @@ type Finder struct {
 
 	used, heard, sought, knocked clock.Time
 	doubted                      clock.Time // since when there has been cause to knock, or zero
+	dialled                      bool       // since the last knock
 	directOwed, viaOwed          clock.Time // since when knocks by that way have had no answer, or zero
 	mended                       clock.Time // since when the direct way has answered beside the detour, or zero
 
@@ -85,15 +86,17 @@ func (f *Finder) Use(now clock.Time) {
 	}
 }
 
-// Dial is Use for a connection, whose repeats the Finder does not see.
-func (f *Finder) Dial(now clock.Time) { f.used, f.doubted = now, cmp.Or(f.doubted, now) }
+// Dial is Use for a connection. A knock always follows, since the Finder sees neither its repeats nor its answer.
+func (f *Finder) Dial(now clock.Time) {
+	f.used, f.doubted, f.dialled = now, cmp.Or(f.doubted, now), true
+}
 
 // listens reports whether hearing the peer will do for an answer. If only the way out is cut, the peer hears nothing, and its search shows that.
 func (f *Finder) listens() bool { return f.via == Direct && f.self.Site() != f.to.Site() }
 
 // Heard says that a datagram has come from the peer.
 func (f *Finder) Heard(now clock.Time) {
-	if f.listens() && now.Sub(f.sought) >= linger {
+	if f.listens() && !f.dialled && now.Sub(f.sought) >= linger {
 		f.heard, f.doubted = now, 0
 	}
 }
@@ -145,7 +148,7 @@ func (f *Finder) Knock(now clock.Time) []cluster.Node {
 			}
 		}
 	}
-	if f.knocked, f.doubted = now, 0; f.directOwed == 0 {
+	if f.knocked, f.doubted, f.dialled = now, 0, false; f.directOwed == 0 {
 		f.directOwed = now
 	}
 	if f.via != Direct && f.viaOwed == 0 {

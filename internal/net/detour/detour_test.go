@@ -99,11 +99,14 @@ func TestADetourIsLeftWhenItFailsOrTheDirectWayIsSteady(t *testing.T) {
 	require.Equal(t, Direct, b.run(2*linger))
 }
 
-func TestAPeerAtAnotherSiteThatIsHeardGetsNoKnockUntilItSearches(t *testing.T) {
+func TestAPeerAtAnotherSiteThatIsHeardGetsNoKnockUntilItIsDialledOrSearches(t *testing.T) {
 	b := newBench(t, "b/1", 80*time.Millisecond)
 	b.hears = true
 	require.Equal(t, Direct, b.run(time.Minute, "a/2"))
 	require.Zero(t, b.knocks)
+	b.Dial(b.now)
+	b.run(time.Minute, Direct)
+	require.Equal(t, 1, b.knocks)
 	b.Sought(b.now)
 	require.EqualValues(t, "a/2", b.run(FoundWithin, "a/2"))
 }

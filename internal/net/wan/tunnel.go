@@ -73,7 +73,11 @@ func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at port, red
 	defer cancel()
 	defer context.AfterFunc(leg.ctx, cancel)()
 	if leg.via == nil {
+		began := time.Now()
 		tcp, err := t.connect(ctx, at.of(p.Contact), redial)
+		if err != nil && at == peerPort && !errors.Is(err, syscall.ECONNREFUSED) {
+			p.way.dialFailed(began)
+		}
 		return pipe{tcp, tcp, p.way, leg}, err
 	}
 	outer, err := t.dialDirectly(ctx, leg.via.Contact, tunnelPurpose, redial)

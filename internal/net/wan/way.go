@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -23,6 +25,9 @@ type way struct {
 	timer  *time.Timer
 	due    clock.Time // for which the timer is set
 	leg    *leg
+
+	answeredAt []time.Time // the last few direct knocks
+	udpOnly    bool        // the direct way takes knocks and no connections, so its answers do not count
 
 	trip, leastTrip time.Duration // of knocks by the chosen way
 }
@@ -117,11 +122,55 @@ func (w *way) answered(number runID) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if via.Node == detour.Direct {
+		if w.answeredAt = append(w.answeredAt[max(len(w.answeredAt)-keptAnswers, 0):], time.Now()); w.udpOnly {
+			return
+		}
+	}
 	now := w.t.now()
 	w.finder.Answered(now, via.Node)
 	if w.follow(); via.Node == w.leg.node() {
 		w.trip = time.Duration(micros(now)-binary.BigEndian.Uint32(number[tagSize:])) * time.Microsecond
 		w.leastTrip = min(cmp.Or(w.leastTrip, w.trip), w.trip)
+	}
+}
+
+const (
+	keptAnswers = 8
+
+	// A connection is asked for several times within refutedAfter. One that is still not taken so long after an answer meets a firewall.
+	refutedAfter = 2 * streamRedial
+	redialEvery  = 2 * time.Second
+)
+
+// answeredBetween reports whether a direct knock has been. It needs the lock.
+func (w *way) answeredBetween(from, to time.Time) bool {
+	return slices.ContainsFunc(w.answeredAt, func(at time.Time) bool { return at.After(from) && at.Before(to) })
+}
+
+// dialFailed follows a direct dial that has had no answer since it began.
+func (w *way) dialFailed(began time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.udpOnly && w.answeredBetween(began, time.Now().Add(-refutedAfter)) {
+		w.udpOnly = w.t.spawn(w.redial)
+		w.finder.Dial(w.t.now())
+		w.follow()
+	}
+}
+
+// redial ends udpOnly once the direct way takes a connection, or answers nothing at all.
+func (w *way) redial() {
+	for udpOnly := true; udpOnly && clock.Sleep(w.t.ctx, redialEvery) == nil; {
+		ctx, cancel := context.WithTimeout(w.t.ctx, laneDialTimeout)
+		conn, err := w.t.connect(ctx, w.p.Address, streamRedial)
+		if cancel(); err == nil {
+			conn.Close()
+		}
+		w.mu.Lock()
+		udpOnly = err != nil && !errors.Is(err, syscall.ECONNREFUSED) && w.answeredBetween(time.Now().Add(-maxSilence-redialEvery), time.Now())
+		w.udpOnly = udpOnly
+		w.mu.Unlock()
 	}
 }
 
