@@ -44,8 +44,9 @@ func (in *Intake) Admit(ctx context.Context) (end func(), _ error) {
 		return nil, err
 	}
 	defer in.turn.Release(1)
-	if err := clock.Sleep(ctx, in.starts.Reserve().Delay()); err != nil {
-		return nil, err
+	// Timers that are due at once, in several goroutines of a synctest bubble, can crash the race detector.
+	if delay := in.starts.Reserve().Delay(); delay > 0 && clock.Sleep(ctx, delay) != nil {
+		return nil, context.Cause(ctx)
 	}
 	if in.pacer.allowed() < calmShare {
 		return in.places.Take(ctx, intakePlaces)
