@@ -56,6 +56,25 @@ The last gained little, since it looked at syncs that had ended: while each take
 So admission costs no time: the disk was the limit, and stays full. A fixed patience again lets a second boot in just when the disk is slowest. It is now 40 times the longest wait that the boot has seen, from 2 to 10 s.
 A longer fixed one would slow every boot on a machine whose syncs are only a little late.
 
+## The result
+
+bd0bd81 and a3eb7ff took turns on the idle machine, with no added logging and under a limit of 22,000 threads. The seeds were chosen beforehand, and each ran once. bd0bd81 played only rush-hour.toml's set-up.
+
+| rush-hour.toml, seeds 7101, 7102 and 7103 | bd0bd81 | a3eb7ff |
+|---|---|---|
+| Violations | 690, 249, 360 | 0, 0, **1** |
+| Longest wait for a disk, ms | 3,498, 1,522, 1,753 | 439, 343, **500.2** |
+| All booted after, s | 25, 18, 19 | 17, 13, 15 |
+| On time | | 99.2% each |
+| Regulars' p99, s | | **4.07**, 2.59, **3.92**, of which two miss the goal |
+
+So the aim of no violation was missed, by [one wait](bugs/shared-disk-slows-under-boots.md). I did not look into the regulars' p99, and have no figure of bd0bd81's to hold it against.
+
+northlake.toml, with seed 1, met every goal with no violation. All had booted after 101 s, the longest wait for a disk was 426 ms, and the machine had at most 8,100 threads. All 3,000 moves arrived, with a p99 of 1.3 s.
+The lab's own probe once waited 796 ms for the disk, so there is little to spare. bd0bd81 reached the limit of threads and broke off, after 2,775 violations.
+
+Not measured: 90 sites with 15,000 desktops, a power cut of a full site, and a crowd of erasures.
+
 ## What the profiles show for the data path
 
 - In a boot of half the rush, commits took 12 to 13% of the CPU, hashing and compressing writes 9 to 11%, and the replicas' lanes 14%. The guests' own filling of memory took 15%.

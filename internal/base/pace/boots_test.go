@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func newBoots() *Boots {
@@ -25,43 +27,62 @@ func (d sharedDisk) work(takes time.Duration) {
 	<-d
 }
 
+// bootCrowd boots desktops that each write parts of 4 MiB, one after another, to one disk. It returns the longest wait.
+func bootCrowd(t *testing.T, nodes, each, parts int, takes func() time.Duration) time.Duration {
+	disk := make(sharedDisk, 1)
+	var crowd sync.WaitGroup
+	longest := make([]time.Duration, nodes*each)
+	for node := range slices.Chunk(longest, each) {
+		boots := newBoots()
+		for i := range node {
+			crowd.Go(func() {
+				started, _ := boots.Admit(t.Context())
+				started()
+				time.Sleep(slowBurst)
+				for range parts {
+					began := time.Now()
+					leave, _ := boots.window.Enter(t.Context(), 4<<20)
+					disk.work(takes())
+					leave()
+					node[i] = max(node[i], time.Since(began))
+				}
+			})
+		}
+	}
+	crowd.Wait()
+	return slices.Max(longest)
+}
+
 func TestACrowdOfBootsMakesNoWriteWaitLong(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes, each, parts int
-		takes              time.Duration // for each part of 4 MiB, which a desktop writes one after another
+		takes              time.Duration
 	}{
 		"on one node":                {1, 40, 12, 40 * time.Millisecond},
 		"on nodes that share a disk": {15, 4, 32, 15 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				disk, began := make(sharedDisk, 1), time.Now()
-				var crowd sync.WaitGroup
-				longest := make([]time.Duration, c.nodes*c.each)
-				for node := range slices.Chunk(longest, c.each) {
-					boots := newBoots()
-					for i := range node {
-						crowd.Go(func() {
-							started, _ := boots.Admit(t.Context())
-							started()
-							time.Sleep(slowBurst)
-							for range c.parts {
-								began := time.Now()
-								leave, _ := boots.window.Enter(t.Context(), 4<<20)
-								disk.work(c.takes)
-								leave()
-								node[i] = max(node[i], time.Since(began))
-							}
-						})
-					}
-				}
-				crowd.Wait()
-				require.Less(t, slices.Max(longest), 500*time.Millisecond)
-				work := time.Duration(len(longest)*c.parts) * c.takes
+				began := time.Now()
+				require.Less(t, bootCrowd(t, c.nodes, c.each, c.parts, func() time.Duration { return c.takes }), 500*time.Millisecond)
+				work := time.Duration(c.nodes*c.each*c.parts) * c.takes
 				require.Less(t, time.Since(began), work*3/2, "the disk was left idle")
 			})
 		})
 	}
+}
+
+func TestACrowdOfBootsOnASharedDiskThatTurnsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		longest := bootCrowd(t, 15, 4, 32, func() time.Duration {
+			if time.Since(began) < 5*time.Second {
+				return 12 * time.Millisecond
+			}
+			return 36 * time.Millisecond
+		})
+		openbug.Shows(t, "shared-disk-slows-under-boots", func(t openbug.T) { require.Less(t, longest, 500*time.Millisecond) })
+	})
 }
 
 func TestABootWaitsForASlowDiskButNotForEver(t *testing.T) {
