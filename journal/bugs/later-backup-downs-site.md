@@ -18,6 +18,6 @@
 **Second fix.** Those four left the case in which the whole site restarts as the node is put back, or the host reboots with it. Nothing told the two histories apart, and 10 of 12 seeds lost writes or never booted.
 Each start of a whole site now begins a branch of the ledger's [lineage](../lineage.md). A census leaves out a log that diverges from the others' (L5), and a failover takes a replica whose term was given out on another branch for empty (D10).
 
-**Its cost.** Eight bytes in each record of a store, and a second replay of the ledger as a node starts after a reboot. A history is not known for undone once ten or more whole starts of the site lie between it and the other, since the lineage has then forgotten where they parted.
+**Its cost.** Eight bytes in each record of a store, and a second replay of the ledger as a node starts after a reboot. [What a lineage does not remember](stray-older-than-lineage.md) needed a third fix.
 
 **Test.** `TestANodeThatIsPutBackToWhatARestoreUndidFollowsItsSite` and `internal/lab/sim/stray_test.go`, in the simulation.

@@ -32,6 +32,18 @@ func (m *Member) ancestry() lineage.Log {
 	return m.replayed.ancestry
 }
 
+// partedLongAgo reports whether a log that ends before the other's lineage begins cannot be of its past all the same.
+// That would have no later term, and would not have branched at a later date.
+func (s *Standing) partedLongAgo(other *Standing) bool {
+	own, theirs := s.Ancestry, other.Ancestry
+	if len(theirs.Lineage) == 0 || theirs.Lineage.Judge(own.Lineage.Tip(), own.At) != lineage.Unknown {
+		return false
+	}
+	term, index := s.log.last()
+	theirTerm, _ := other.log.last()
+	return term > theirTerm && lineage.Index(index) < theirs.At || own.Branched.After(theirs.Branched)
+}
+
 // strays returns the nodes of the census, this one included, whose logs diverge from that of a voter which more voters bear out.
 // Between equals the later branch wins. Forced logs diverge too, but have rules of their own.
 func (m *Member) strays() map[cluster.Node]bool {
@@ -42,7 +54,7 @@ func (m *Member) strays() map[cluster.Node]bool {
 		}
 	}
 	diverge := func(a, b *Standing) bool {
-		return forkOf(a.log.hard.GetTerm()) == forkOf(b.log.hard.GetTerm()) && a.Ancestry.Diverges(b.Ancestry.Copy)
+		return forkOf(a.log.hard.GetTerm()) == forkOf(b.log.hard.GetTerm()) && (a.Ancestry.Diverges(b.Ancestry.Copy) || a.partedLongAgo(b) || b.partedLongAgo(a))
 	}
 	var voters []*Standing
 	for node, s := range all {

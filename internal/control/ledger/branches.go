@@ -25,6 +25,20 @@ func (t *txn) branch() {
 	}
 }
 
+// beginLineages follows an upgrade to protocol version 4.
+func (t *txn) beginLineages() {
+	t.branch()
+	t.editAll(func(d *Desktop) bool { return d.Presence == Resident || len(d.Replicas) > 0 || d.Attempt != nil }, func(d *Desktop) {
+		d.Rooted = store.Term{Epoch: d.Term.Epoch, Index: max(d.Term.Index, t.Nodes[d.Host.Node].Joined)} // each daemon writes in a term of its own
+		if d.Attempt != nil {
+			d.Rooted = store.Term{Epoch: max(d.Term.Epoch, d.Attempt.Epoch), Index: t.Index}
+		}
+		if d.Presence == Resident {
+			t.root(d)
+		}
+	})
+}
+
 // restarted follows the join of a node that has met no other in the incarnation which the ledger has.
 func (t *txn) restarted() {
 	t.branch()
@@ -45,6 +59,8 @@ func (s *State) BranchOf(term store.Term) uint64 {
 }
 
 // Disowns reports whether a replica was last written in a term that is not of this ledger's history.
-func (s *State) Disowns(term store.Term, branch uint64) bool {
-	return s.Lineage.Judge(lineage.ID(branch), lineage.Index(term.Index)) == lineage.Stray
+// Of the terms that are older than the lineage it owns only those up to Rooted. Any other has at best been followed by many.
+func (s *State) Disowns(d *Desktop, term store.Term, branch uint64) bool {
+	kinship := s.Lineage.Judge(lineage.ID(branch), lineage.Index(term.Index))
+	return kinship == lineage.Stray || kinship == lineage.Unknown && len(s.Lineage) > 0 && term.Compare(d.Rooted) > 0
 }

@@ -49,6 +49,9 @@ type Integrity struct {
 	// Floor is a position that is known to have been acknowledged. A disk that ends before it has lost writes.
 	Floor store.Position
 
+	// Rooted is the latest term that had been given out when the ledger began its lineage, which knows nothing of those.
+	Rooted store.Term `cbor:",omitzero"`
+
 	// Salvage lets the next failover take the best disk that it can find. Only an operator sets it.
 	Salvage bool
 

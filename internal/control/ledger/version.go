@@ -35,6 +35,9 @@ type novel interface{ needs() int }
 // Versions returns the ledger's version, and the newest that this daemon speaks.
 func (s *State) Versions() (present, newest int) { return s.Version, s.speaks }
 
+// Speak has a daemon that has yet to start stand in for one of an earlier release, so that a simulation can play an upgrade.
+func (s *State) Speak(version int) { s.speaks = version }
+
 // founding reports whether this daemon's join would be a founding entry. A ledger that was forced from nothing is not new.
 func (l *Ledger) founding() bool {
 	fresh := len(l.Nodes) < cluster.MinNodes && l.Nodes[l.cfg.Self.Node].Health == Absent && !l.Directory.Review.Old
@@ -61,9 +64,8 @@ func (t *txn) raise(founding bool) {
 	if t.Version = slices.Min(spoken); used && unguarded && t.Guarded() {
 		t.reviewUpgraded()
 	}
-	if len(t.Lineage) == 0 {
-		t.branch()
-		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && t.Version >= Version4 }, t.root)
+	if len(t.Lineage) == 0 && t.Version >= Version4 {
+		t.beginLineages()
 	}
 	t.registerAll()
 	if used || !founding {

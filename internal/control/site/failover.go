@@ -74,7 +74,7 @@ func (e *task) poll() {
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
 	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
 		e.failover.note(from, r)
-		e.failover.strays[from.Node] = e.agent.ledger.Disowns(r.Position.Term, r.Branch)
+		e.failover.strays[from.Node] = e.agent.ledger.Disowns(e.record, r.Position.Term, r.Branch)
 		e.assign()
 	}
 }

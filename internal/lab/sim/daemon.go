@@ -74,6 +74,9 @@ func openDaemon(n *node) (*daemon, error) {
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
 	})
+	if err == nil && n.speaks != 0 {
+		d.agent.State().Speak(n.speaks)
+	}
 	return d, err
 }
 

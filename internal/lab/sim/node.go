@@ -29,6 +29,7 @@ type node struct {
 	orphans []*store.Store // whose files have been put back while they were open
 
 	roster *cluster.Roster // that its next daemon reads; nil for the whole world's
+	speaks int             // the protocol version of its next daemon; zero for the newest
 
 	rate   float64 // of its clock
 	origin clock.Time
@@ -52,7 +53,7 @@ type node struct {
 }
 
 func newNode(w *world, name cluster.Node) *node {
-	n := &node{w: w, name: name, site: name.Site(), fs: memfs.New(), ram: memfs.New()}
+	n := &node{w: w, name: name, site: name.Site(), fs: memfs.New(), ram: memfs.New(), speaks: w.version}
 	n.rate = 1 + maxDrift*pick(w, -1, 1, 2*w.rand.Float64()-1)
 	return n
 }

@@ -37,21 +37,31 @@ type siteBackup struct {
 // The world also fails a boot that lacks a write which was acknowledged, and which no restore has undone.
 func TestRandomRestoresLoseNoLaterCheckpoint(t *testing.T) {
 	playOn(t, withStandbys, 6**plays, func(s stage) {
-		g := &saga{stage: s, past: roots{}, known: roots{}, undone: map[*node]roots{}}
+		g := newSaga(s)
 		s.doubtful = true
-		g.backUp()
-		for range 12 {
-			s.stormy = true
-			s.after(s.between(0, soon), g.hinderAnother)
-			began := s.now
-			pick(s.world, g.backUp, g.refresh, g.refresh, g.refresh, g.restore, g.restore, g.restart, g.evict, g.undelete, g.move)()
-			s.run(max(began+2*soon-s.now, 0))
-			s.rest()
-			s.keepsWriting(time.Second)
-			g.judge()
-		}
+		g.play(12, g.backUp, g.refresh, g.refresh, g.refresh, g.restore, g.restore, g.restart, g.evict, g.undelete, g.move)
 		s.d.remove()
 	})
+}
+
+func newSaga(s stage) *saga {
+	g := &saga{stage: s, past: roots{}, known: roots{}, undone: map[*node]roots{}}
+	g.backUp()
+	return g
+}
+
+// play takes so many steps at random.
+func (g *saga) play(count int, steps ...func()) {
+	for range count {
+		g.stormy = true
+		g.after(g.between(0, soon), g.hinderAnother)
+		began := g.now
+		pick(g.world, steps...)()
+		g.run(max(began+2*soon-g.now, 0))
+		g.rest()
+		g.keepsWriting(time.Second)
+		g.judge()
+	}
 }
 
 // hinderAnother brings a short fault upon a site that does not have the desktop.

@@ -29,12 +29,13 @@ func (s stage) undoesTuesday(restarts int) (tuesday map[*node]*memfs.FS) {
 	return tuesday
 }
 
+// restartsWithAStray plays a history that returns the backups of another, and then cuts the power and puts one node back to those.
 // The world fails a boot that lacks a write which was acknowledged since the restore.
-func TestASiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
+func restartsWithAStray(t *testing.T, cfg config, count uint64, history func(stage) map[*node]*memfs.FS) {
 	for name, part := range map[string]string{"its data folder": dataDir, "its replicas": desktopsDir, "its ledger": ledgerFile} {
 		t.Run(name, func(t *testing.T) {
-			playOn(t, withStandbys, 3**plays, func(s stage) {
-				tuesday, stray := s.undoesTuesday(s.rand.IntN(4)), pick(s.world, s.site("a")...)
+			playOn(t, cfg, count, func(s stage) {
+				tuesday, stray := history(s), pick(s.world, s.site("a")...)
 				s.reboots(func(n *node) {
 					if n == stray {
 						n.fs.SetHook(nil)
@@ -47,6 +48,26 @@ func TestASiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(t *tes
 			})
 		})
 	}
+}
+
+func TestASiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
+	restartsWithAStray(t, withStandbys, 3**plays, func(s stage) map[*node]*memfs.FS { return s.undoesTuesday(s.rand.IntN(4)) })
+}
+
+// lengthensLedger adds so many entries to the ledger of site a.
+func (s stage) lengthensLedger(entries int) {
+	for range entries {
+		s.command("a", pause(false, wall(s.now)))
+	}
+}
+
+func TestAStrayFromBeforeAnUpgradeCostsNoWrite(t *testing.T) {
+	restartsWithAStray(t, beforeTheUpgrade, 2**plays, func(s stage) map[*node]*memfs.FS {
+		tuesday := s.undoesTuesday(6)
+		s.lengthensLedger(pick(s.world, 0, 200, 200))
+		s.upgrades(s.nodes...)
+		return tuesday
+	})
 }
 
 func TestAHostThatRebootsAsItsPeerIsPutBackToWhatARestoreUndidLosesNoWrite(t *testing.T) {
@@ -101,6 +122,29 @@ func TestALargerSiteThatRestartsAsANodeIsPutBackToWhatARestoreUndidLosesNoWrite(
 		for _, n := range s.site("a") {
 			require.Equal(s, s.node("a/1").daemon.agent.State().Lineage, n.daemon.agent.State().Lineage, n)
 		}
+		s.d.remove()
+	})
+}
+
+// The replicas that have the writes are then the strays, and the one that lags may not be.
+func TestLedgersThatAreRestoredAloneWhileAReplicaLagsCostNoWrite(t *testing.T) {
+	playOn(t, withStandbys, 3**plays, func(s stage) {
+		restore, record := s.ledgersGoBack("a"), s.d.record
+		for range s.rand.IntN(3) {
+			s.reboots(func(*node) {})
+			s.rest()
+		}
+		s.stormy, s.doubtful = true, true
+		pick(s.world, s.site("a")...).crash()
+		s.run(3 * soon)
+		s.keepsWriting(time.Second)
+		restore()
+		boots := s.d.boots
+		s.d.record, s.d.epoch, s.d.index = record, 0, 0
+		clear(s.listings)
+		s.until("the desktop boots", restWithin, func() bool { return s.d.boots > boots })
+		s.rest()
+		s.reboots(func(*node) {})
 		s.d.remove()
 	})
 }

@@ -33,6 +33,7 @@ type config struct {
 	metered       bool          // keep each node's usage
 	detours       bool          // nodes look for ways round cut paths
 	encode        bool          // pass messages through their wire format
+	version       int           // of the protocol that nodes speak at first; zero for the newest
 }
 
 type world struct {
