@@ -145,13 +145,13 @@ func (v *inventory) kindOn(image *apiv1.Image, flags guestWish) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	kind, err := guestWish{profile: flags.profile}.kindFor(disk)
+	wish, err := guestWish{profile: flags.profile}.on(disk)
 	if err != nil && disk.Bootable { // so the workload is for other rows
 		return qemu.Command, nil
 	} else if err != nil {
 		return "", fmt.Errorf("image %s %w", image.GetName(), err)
 	}
-	return kind, nil
+	return wish.kind, nil
 }
 
 func (v *inventory) check(s step) error {

@@ -138,7 +138,7 @@ func guestOfFile(w guestWish, path string, source client.Source) (_ guestChoice,
 		}
 		copy(head[e.Offset:], e.Data)
 	}
-	if w.kind, err = w.kindFor(choice.Inspect(head)); err != nil {
+	if w, err = w.on(choice.Inspect(head)); err != nil {
 		return guestChoice{}, exitf(exitRefused, "%s %w", path, err)
 	}
 	w.profile = cmp.Or(w.profile, new(idleProfile))

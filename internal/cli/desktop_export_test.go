@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -8,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
 )
 
 func TestAnExportHasItsNameOnlyOnceItIsWhole(t *testing.T) {
@@ -38,4 +42,17 @@ func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
 	kept, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "first", string(kept))
+}
+
+func TestAWorkloadThatSaysNothingWritesOverNoImportedFileSystem(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "disk.raw")
+	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte("LABELONE"), 1<<17), 0o600))
+	source, err := image.OpenSource(path)
+	require.NoError(t, err)
+	defer source.Close()
+	for _, profile := range []*string{nil, new(""), new("# to be filled in\n")} {
+		guest, err := guestOfFile(guestWish{profile: profile}, path, source)
+		require.NoError(t, err)
+		require.True(t, choice.Harmless(guest.args), guest.args)
+	}
 }

@@ -118,13 +118,16 @@ func (w guestWish) choose() guestChoice {
 	return g
 }
 
-// kindFor returns the kind of guest that the wish comes to on a disk. An error follows the disk's name.
-func (w guestWish) kindFor(disk choice.Content) (string, error) {
+// on returns what the wish comes to on a disk. An error follows the disk's name.
+func (w guestWish) on(disk choice.Content) (guestWish, error) {
 	if w.kind != "" {
-		return w.kind, nil
+		return w, nil
 	}
-	kind, _, err := choice.Choose(disk, w.choose().args)
-	return kind, err
+	kind, args, err := choice.Choose(disk, w.choose().args)
+	if w.kind = kind; w.profile != nil {
+		w.profile = &args
+	}
+	return w, err
 }
 
 // inspect asks an image's site what it holds.

@@ -18,4 +18,6 @@
 **Cost.** A create that names no guest reads the image first, so a node that lacks a layer fetches it before the name is claimed. One disk of random bytes in 65,536 looks bootable, as it would to a BIOS.
 A node of bd0bd81 still makes a stand-in of such a request. `desktop import` reads the file itself, so that no such node writes over somebody's only disk.
 
-**Test.** `TestADesktopGetsTheGuestThatItsDiskIsFor` on real nodes, and those of `guest/choice`.
+**Second fix.** A tester imported a bare file system with a workload file that had only comments. `desktop import` took the kind that was chosen, and dropped the profile that keeps it off the disk. It now takes both.
+
+**Test.** `TestAWorkloadThatSaysNothingWritesOverNoImportedFileSystem`, `TestADesktopGetsTheGuestThatItsDiskIsFor` on real nodes, and those of `guest/choice`.
