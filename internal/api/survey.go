@@ -99,12 +99,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			continue
 		}
 		for _, twin := range d.Twins {
-			if twin.Site == d.Contested {
-				troubles.Add(fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
-					"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", twin.Site), d.Name)
-			} else if agent.Unsettled(d.Name) > recovery.StuckAfter {
-				troubles.Add(fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
-					"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", twin.Site), d.Name)
+			if twin.Site == d.Contested || agent.Unsettled(d.Name) > recovery.StuckAfter {
+				troubles.Add(twinTrouble(d, twin.Site), d.Name)
 			}
 		}
 		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
@@ -120,9 +116,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if rebootedLately(d) {
 			status.RebootedDesktops++
 		}
-		if d.InUse() && d.MismatchedSince(time.Now().Add(-rebootsWithin)) {
-			troubles.Add("a move of the last day brought memory that was not the source's, so "+
-				prose.Either(state.Version >= ledger.Version4, "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since"), d.Name)
+		if trouble := mismatchTrouble(d); trouble != "" {
+			troubles.Add(trouble, d.Name)
 		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
@@ -170,6 +165,25 @@ func rebootedLately(d *ledger.Desktop) bool {
 
 func outOfReach(state *ledger.State, d *ledger.Desktop) bool {
 	return d.InUse() && !d.Stopped && (d.Revoked || !state.Live(d.Host))
+}
+
+func twinTrouble(d *ledger.Desktop, at cluster.Site) string {
+	if at == d.Contested {
+		return fmt.Sprintf("site %s has these desktops too, left by a restore or a recovery under an earlier release, and nothing shows which is stale, so neither runs "+
+			"(delete the one that you do not want, with a client file that lists only its own site's nodes, start the other, and then erase the first)", at)
+	}
+	return fmt.Sprintf("site %s may have desktops of the same names, left by a restore or a recovery under an earlier release "+
+		"(if that lasts, export the one that you do not want and erase it, with a client file that lists only its own site's nodes)", at)
+}
+
+// mismatchTrouble goes by the desktop's own record, since a site in protocol version 3 may have heard of the mismatch, and reboots nothing.
+func mismatchTrouble(d *ledger.Desktop) string {
+	m := d.Mismatched(time.Now().Add(-rebootsWithin))
+	if m == nil || !d.InUse() {
+		return ""
+	}
+	return "a move of the last day brought memory that was not the source's, so " +
+		prose.Either(d.RebootedSince(m.Ended), "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since")
 }
 
 // owedAlarms names the sites that have yet to hear of an end of someone's access, and the desktops whose sites have yet to hear of a mismatch.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,23 @@ func TestAChangeOfUserThatIsOwedIsNoRevokedToken(t *testing.T) {
 	require.Len(t, alarms, 2)
 	require.Contains(t, alarms[0], "revoked tokens may still open desktops at b,")
 	require.Contains(t, alarms[1], "change of user has not yet reached c,")
+}
+
+func TestAnAlarmSaysThatWrongMemoryIsGoneOnlyAfterAReboot(t *testing.T) {
+	d, moved := resident(), time.Now().Add(-time.Hour)
+	require.Empty(t, mismatchTrouble(d))
+	d.Moves = []ledger.Move{{Outcome: ledger.Arrived, Ended: moved, Reason: ledger.ReasonMismatch}}
+	d.Stalls = []ledger.Stall{{Ended: moved.Add(-time.Minute), Rebooted: true}, {Ended: moved.Add(time.Minute)}}
+	require.Contains(t, mismatchTrouble(d), "stop and start", "a site in protocol version 3 has heard of it")
+	d.Outage.Rebooted = true
+	require.Contains(t, mismatchTrouble(d), "were rebooted")
+	d.Outage.Rebooted, d.Stalls[1].Rebooted = false, true
+	require.Contains(t, mismatchTrouble(d), "were rebooted")
+}
+
+func TestAnAlarmSaysHowToEndAContest(t *testing.T) {
+	d := resident()
+	d.Contested = "b"
+	require.Regexp(t, "site b has these desktops too.*neither runs.*delete the one", twinTrouble(d, "b"))
+	require.NotContains(t, twinTrouble(d, "c"), "neither runs")
 }

@@ -11,10 +11,10 @@ import (
 // ActionMismatch is the event of a move whose memory was found, after its arrival, not to be the source's.
 const ActionMismatch = "move.mismatch"
 
-const (
-	reasonMismatch = "the memory that arrived is not what the source had at the pause, since its dirty-page tracker missed a write"
-	causeMismatch  = "a move had brought it wrong memory"
-)
+// ReasonMismatch is the Reason of such a move.
+const ReasonMismatch = "the memory that arrived is not what the source had at the pause, since its dirty-page tracker missed a write"
+
+const causeMismatch = "a move had brought it wrong memory"
 
 // Mismatch is a source's word that the memory which a move left behind has another hash than the one that the cutover checked.
 // Wrong memory is as good as lost, so a desktop that still runs on it is rebooted.
@@ -35,7 +35,7 @@ func (c Mismatch) apply(t *txn) error {
 			return nil
 		}
 		m := d.Move(c.MoveID)
-		known := m != nil && m.Reason == reasonMismatch
+		known := m != nil && m.Reason == ReasonMismatch
 		tainted := d.Booted < c.Epoch || c.Epoch == 0 && m != nil && !known
 		if t.Version >= Version4 && tainted && d.Started && !d.Stopped {
 			d.Outage = Stall{Ended: t.now, Cause: causeMismatch, Rebooted: true}
@@ -44,11 +44,11 @@ func (c Mismatch) apply(t *txn) error {
 		if known {
 			return nil
 		}
-		t.note(Event{Action: ActionMismatch, Subject: c.Name, Move: c.MoveID, Detail: reasonMismatch})
+		t.note(Event{Action: ActionMismatch, Subject: c.Name, Move: c.MoveID, Detail: ReasonMismatch})
 		if m == nil {
 			return nil
 		}
-		if m.Reason = reasonMismatch; m.Report.Source != (Checksums{}) {
+		if m.Reason = ReasonMismatch; m.Report.Source != (Checksums{}) {
 			m.Report.Source.Memory = c.Memory
 		}
 		return nil
@@ -82,12 +82,17 @@ func (c MismatchDelivered) apply(t *txn) error {
 	return nil
 }
 
-// MismatchedSince reports whether a move that ended after that time brought memory which was not the source's.
-func (h *History) MismatchedSince(since time.Time) bool {
-	for _, m := range h.Moves {
-		if m.Reason == reasonMismatch && m.Ended.After(since) {
-			return true
+// Mismatched returns the latest move that ended after that time and brought memory which was not the source's, or nil.
+func (h *History) Mismatched(since time.Time) *Move {
+	for i, m := range slices.Backward(h.Moves) {
+		if m.Reason == ReasonMismatch && m.Ended.After(since) {
+			return &h.Moves[i]
 		}
 	}
-	return false
+	return nil
+}
+
+// RebootedSince reports whether a reboot is under way, or has ended after that time.
+func (d *Desktop) RebootedSince(since time.Time) bool {
+	return d.Outage.Rebooted || slices.ContainsFunc(d.Stalls, func(s Stall) bool { return s.Rebooted && s.Ended.After(since) })
 }

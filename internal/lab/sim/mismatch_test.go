@@ -41,7 +41,7 @@ func (s stage) report(found ledger.Mismatch, meanwhile func()) (reboots int) {
 func TestAMismatchOutlivesItsSourcesDaemons(t *testing.T) {
 	play(t, func(s stage) {
 		require.Equal(s, 1, s.report(s.missWrite(), func() { s.restartDaemons(s.site("a")...) }))
-		require.True(s, s.record("b/1").MismatchedSince(time.Time{}))
+		require.NotNil(s, s.record("b/1").Mismatched(time.Time{}))
 	})
 }
 
@@ -67,7 +67,7 @@ func TestAMismatchSparesMemoryThatIsNewer(t *testing.T) {
 		s.tour("c")
 		s.rest()
 		require.Zero(s, s.report(found, func() {}))
-		require.True(s, s.record("c/1").MismatchedSince(time.Time{}))
+		require.NotNil(s, s.record("c/1").Mismatched(time.Time{}))
 	})
 }
 
