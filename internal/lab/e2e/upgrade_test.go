@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -56,12 +57,22 @@ const earlierAdmin = "ada.toml"
 
 // onOldBinary starts a cluster. Daemons that start after install is called run the present source.
 func onOldBinary(t *testing.T, from string) (w *world, install func()) {
-	installed, built := filepath.Join(t.TempDir(), "driftdesk"), buildDriftdesk(t, repository)
-	old, err := os.ReadFile(from)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(installed, old, 0o700))
-	w = newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed})
-	return w, func() { require.NoError(t, os.Rename(built, installed)) } // as a package manager does
+	built := buildDriftdesk(t, repository)
+	w, replace := onBinary(t, from)
+	return w, func() { replace(built) }
+}
+
+// onBinary starts a cluster. Daemons that start after install is called run the binary that it is given.
+func onBinary(t *testing.T, first string) (w *world, install func(binary string)) {
+	installed := filepath.Join(t.TempDir(), "driftdesk")
+	install = func(binary string) {
+		content, err := os.ReadFile(binary)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(installed+".new", content, 0o700))
+		require.NoError(t, os.Rename(installed+".new", installed)) // as a package manager does
+	}
+	install(first)
+	return newWorld(t, testbed.Options{Sites: threeSites(), Loopback: true, Executable: installed}), install
 }
 
 // upgrade starts a cluster on an old binary, and restarts each daemon on the present source while desktops write and move.
@@ -136,6 +147,47 @@ func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
 	w.must("desktop", "start", "bob")
 	move(bob, south)
 	bob.open(want).compare()
+}
+
+// West is upgraded, and north is held back by its last node. So the others there get what only the new release makes.
+func TestANodeGoesBackToTheLastReleaseUntilItsSiteIsUpgraded(t *testing.T) {
+	last, built := lastReleaseBinary(t), buildDriftdesk(t, repository)
+	w, install := onBinary(t, last)
+	stays, travels := w.idle("bob").open(baseImage(baseKey)), w.idle("eve").open(baseImage(baseKey))
+	install(built)
+	undecided := w.Nodes(north)[:2]
+	for _, node := range append(w.Nodes(west), undecided...) {
+		w.restart(node)
+	}
+	w.give("ann", "anns", north)
+	user, _ := w.issue("ann", desk)
+	for _, to := range []cluster.Site{west, north, west} {
+		move(travels.desktop, to)
+		travels.scribble()
+		stays.scribble()
+	}
+	written := time.Now()
+	w.must("prepare", "eve", string(north))
+	travels.checkpointed(north, written)
+	for _, name := range []string{"bob", "anns"} { // whose processes may be of the new release
+		w.must("desktop", "stop", name)
+	}
+
+	install(last)
+	for _, node := range undecided {
+		w.restart(node)
+	}
+	w.hit(w.Kill, w.Nodes(north)...)()
+	w.whole()
+	w.must("desktop", "start", "bob")
+	stays.open(stays.want).compare()
+	move(travels.desktop, north)
+	travels.compare()
+	w.must("desktop", "start", "anns")
+	w.works(user.connect("anns", "--follow=false").dial())
+	for _, node := range w.Nodes("") {
+		require.Empty(t, w.list(node, "aside"), node)
+	}
 }
 
 // The two cannot run side by side. The old release's admins have no keys yet.
