@@ -128,6 +128,9 @@ func (c SetUser) apply(t *txn) error {
 		}
 		if t.Guarded() {
 			d.Unasked, d.UserUnproven = c.Unasked, 0
+			if t.Version >= Version4 && d.Unproven != 0 {
+				d.Assigned = t.now
+			}
 			d.Undeleted = c.Undeleted && len(c.Unasked) > 0 && t.Version >= Version4
 		}
 		t.listAll(d, c.Tokens)

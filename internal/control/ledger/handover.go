@@ -90,7 +90,10 @@ func (t *txn) recallHandover(r Revocation) bool {
 		if d.HandedOver, d.Highest = r, max(d.Highest, r.Handover.Epoch); d.UserUnproven == 0 {
 			return nil
 		}
-		if user := r.Handover.User; d.User != user {
+		if user := r.Handover.User; d.User != user && !d.Assigned.IsZero() && d.Assigned.After(r.Before) { // which only the clocks say
+			t.endTokens(d, "a change of user that the site's ledger had lost, and which seems to be from before its present one")
+			return nil
+		} else if d.User != user {
 			t.changeUser(d, user)
 			t.note(Event{Action: "desktop.reassigned", Subject: d.Name, Detail: fmt.Sprintf("to user %q, by an order that the site's ledger had lost", user)})
 		}
@@ -101,8 +104,8 @@ func (t *txn) recallHandover(r Revocation) bool {
 
 // settleUser ends a review for a desktop. An order that was given meanwhile is told again, as later than all that the review has found.
 func (t *txn) settleUser(d *Desktop) {
-	if d.Presence == Resident && d.UserUnproven == 0 {
+	if d.Presence == Resident && (d.UserUnproven == 0 || !d.Assigned.IsZero()) {
 		t.handOver(d)
 	}
-	d.UserUnproven = 0
+	d.UserUnproven, d.Assigned = 0, time.Time{}
 }

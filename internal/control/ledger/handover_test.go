@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // ownerOfBob returns the site that had lostBob, with a standby at b.
@@ -125,4 +126,25 @@ func TestAReviewFindsTheHandoverOfADesktopThatWasArriving(t *testing.T) {
 	f.do(Close{Name: "bob", Epoch: a.Epoch, Moved: true})
 	f.hear("b", handedOver("bob", "max", a.Epoch))
 	require.Equal(t, "max", f.Desktop("bob").User)
+}
+
+// The second restart may have been a restore, to a backup that has the assignment. So a handover that the review finds may be earlier or later.
+func TestDatesOrderAnAssignmentInAReviewAndALostOneButLeaveNoToken(t *testing.T) {
+	for assigned, want := range map[int64]string{50: "max", 150: "kim"} {
+		f, name := newReviewFixture(t)
+		f.Version = Version4
+		f.coldStart()
+		f.assignAt(assigned, name, "kim")
+		_, token := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		f.do(AddToken{Name: name, User: "kim", ID: token})
+		f.coldStart()
+		lost := handedOver(name, "max", 5)
+		f.hear("b", lost)
+		f.answer("c", "d")
+		d := f.Desktop(name)
+		require.Equal(t, want, d.User)
+		require.Empty(t, d.Tokens)
+		require.True(t, d.HandedOver.follows(lost.HandedOver) && d.HandedOver.Handover.User == want)
+		require.Zero(t, d.Authenticity)
+	}
 }

@@ -42,13 +42,20 @@ func (t *txn) noteReissue(id pki.TokenID) {
 // recallDeletion ends the tokens of a resident that was deleted in entries that the ledger has lost, unless it has been assigned since.
 // The desktop stays, since it may have been restored too.
 func (t *txn) recallDeletion(seen Sighting) {
-	d, ended := t.Desktop(seen.Name), func(token Token) bool { return !t.reissued(token.ID) }
-	if t.Version < Version4 || d.Presence != Resident || d.UserUnproven == 0 || seen.ID != d.Spec.ID || seen.Trashed <= d.UserUnproven || !slices.ContainsFunc(d.Tokens, ended) {
+	d := t.Desktop(seen.Name)
+	if t.Version < Version4 || d.Presence != Resident || d.UserUnproven == 0 || seen.ID != d.Spec.ID || seen.Trashed <= max(d.UserUnproven, d.Trashed) {
 		return
 	}
 	_ = t.edit(seen.Name, func(d *Desktop) error {
-		d.Tokens, d.Unasked = slices.DeleteFunc(d.Tokens, ended), nil
+		t.endTokens(d, "a deletion that the site's ledger had lost")
 		return nil
 	})
-	t.note(Event{Action: "desktop.closed", Subject: seen.Name, Detail: "its tokens have ended, by a deletion that the site's ledger had lost"})
+}
+
+// endTokens spares only those that have been issued since the review began.
+func (t *txn) endTokens(d *Desktop, cause string) {
+	if ended := func(token Token) bool { return !t.reissued(token.ID) }; slices.ContainsFunc(d.Tokens, ended) {
+		d.Tokens, d.Unasked = slices.DeleteFunc(d.Tokens, ended), nil
+		t.note(Event{Action: "desktop.closed", Subject: d.Name, Detail: "its tokens have ended, by " + cause})
+	}
 }

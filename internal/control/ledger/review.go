@@ -84,6 +84,7 @@ func (t *txn) distrust() {
 
 // suspect notes the epoch in which the ledger has each of its desktops, before it takes any other, and begins a review.
 func (t *txn) suspect() {
+	t.editAll(func(d *Desktop) bool { return !d.Assigned.IsZero() && d.UserUnproven == 0 }, func(d *Desktop) { d.UserUnproven = d.Unproven })
 	t.editAll(func(d *Desktop) bool { return d.Presence == Resident && !d.Held }, func(d *Desktop) {
 		if d.Unproven == 0 && d.UserUnproven == 0 {
 			d.UserUnproven = d.Sighting().Epoch
@@ -343,7 +344,7 @@ func (t *txn) reviewed() {
 	} else if len(dir.Awaited) == 0 {
 		missing := r.Missing
 		*r = Review{}
-		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 || d.UserUnproven != 0 }, func(d *Desktop) {
+		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 || d.UserUnproven != 0 || !d.Assigned.IsZero() }, func(d *Desktop) {
 			d.Unproven, d.Held = 0, false
 			t.settleUser(d)
 		})

@@ -108,6 +108,9 @@ type Authenticity struct {
 	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
 	UserUnproven cluster.Epoch `cbor:",omitempty"`
 
+	// Assigned is the date of such an order. After another restart it may be from a backup, and UserUnproven is set again.
+	Assigned time.Time `cbor:",omitzero"`
+
 	// Sole means that it is Deleted, by a site that knew it to have no twin (N6).
 	Sole bool `cbor:",omitempty"`
 

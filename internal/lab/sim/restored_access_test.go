@@ -121,3 +121,56 @@ func TestAfterAPowerCutAUserWaitsForOneRegistrarOrAnOperator(t *testing.T) {
 		})
 	}
 }
+
+// A review stays open for as long as any site is silent.
+func TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack(t *testing.T) {
+	for name, end := range map[string]func(stage){
+		"reassigned": func(s stage) { s.command("a", ledger.SetUser{Name: s.d.name, User: "max"}) },
+		"deleted":    func(s stage) { s.command("a", ledger.Trash{Name: s.d.name, For: week}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, withStandbys, 2**plays, func(s stage) {
+				heal := s.silence(s.registrarsLast()[0])
+				s.reboots(func(*node) {})
+				if s.run(soon); s.chance(0.5) {
+					s.command("a", ledger.Vouch{Round: s.node("a/1").daemon.agent.State().Directory.Review.Round})
+				}
+				token := s.issueAtA()
+				s.reboots(func(*node) {})
+				s.until("a mere power cut has kept the token", 2*soon, func() bool { return s.opens(token) })
+				s.command("a", ledger.SetUser{Name: s.d.name, User: "ann"})
+				s.run(time.Second)
+				restore := s.backsUp()
+				heal()
+				s.rest()
+				end(s)
+				s.run(2 * soon)
+				clear(s.listings)
+				restore()
+				s.rest()
+				require.NotEqual(s, ledger.Welcome, s.record("a/1").Standing(token))
+				require.Equal(s, name == "reassigned", s.record("a/1").User == "max")
+				s.doubtful = true
+				s.d.remove()
+			})
+		})
+	}
+}
+
+func TestARegistrarThatIsRestoredTooLetsAnEndedTokenInUntilAnotherSiteAnswers(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		token, others := s.issueAtA(), s.registrarsLast()
+		s.run(time.Second)
+		restore, backups := s.backsUp(), s.backups()
+		s.command("a", ledger.Revoke{Revocations: []ledger.Revocation{{Token: token}}, Tell: others})
+		s.run(soon)
+		heal := s.net.sever(func(from, to *node) bool {
+			return slices.Contains(others[:2], from.site) != slices.Contains(others[:2], to.site)
+		})
+		s.powerCut(others[2], func(n *node) { n.fs = backups[n] })
+		restore()
+		s.until("the token opens the desktop", 2*soon, func() bool { return s.opens(token) })
+		heal()
+		s.until("it has ended again", 2*soon, func() bool { return !s.opens(token) })
+	})
+}
