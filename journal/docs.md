@@ -59,3 +59,21 @@ The manual had reached 48,000 words, so another model that had seen none of the 
 | The page on scale put an operator's steps for adding a site below a table of callbacks a second | The steps come first. |
 
 It did not become a short manual. About a tenth went, and most of what is left is a limit, a format or a command's behaviour. A quarter of it is for developers, and the README lists those pages apart.
+
+## A second cut: runbooks, the changelog and the README
+
+A review of bd0bd81 found that the changelog retold bugs, that three pages on failures mixed rules with steps, and that the page on commands repeated `--help`.
+
+| Page | Words before | After | The review's target | What was done |
+|---|---|---|---|---|
+| CHANGELOG.md, released sections | 5,000 | 1,355 | 1,500 | The lists of fixes went to [earlier-releases](earlier-releases.md). Every step and breaking change stayed |
+| data-folders, lost-site, sick-nodes | 5,802 | 5,620 | 3,000 | Each begins with a table from what an operator sees to what to do |
+| cli.md | 2,943 | 1,928 | 1,200 | The tables of commands became an index by task |
+| README.md | 1,103 | 781 | 600 | The list of pages became one table by reader |
+
+The counts are those of `wc -w`, which also counts the bars of tables.
+
+The runbooks' target was missed by far. Little of their text turned out to repeat ownership.md, and the tables of symptoms added back most of that. The rest is thresholds, files' names and the conditions of alarms, which stand nowhere else.
+Moving those to ownership.md would have saved no words, and sent operators to a page of proofs. What is left of cli.md is likewise promises about late orders and listings, which no help text has.
+
+The wait after a power cut, which every operator will meet, had been in the middle of a section on restoring a whole site, which few will. It now has its own heading, at the top of its page.
