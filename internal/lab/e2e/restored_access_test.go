@@ -3,17 +3,52 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
+
+// A listing stands for a client that has listed the gateways, and need not ask again.
+type listing struct {
+	apiv1.DriftdeskServiceClient
+	gateways *apiv1.ListGatewaysResponse
+}
+
+func (l listing) ListGateways(context.Context, *apiv1.ListGatewaysRequest) (*apiv1.ListGatewaysResponse, error) {
+	return l.gateways, nil
+}
+
+// keepsGateways returns what enters a desktop at north by the gateways that are listed now.
+func (f *fleet) keepsGateways(file, desktop string) (enter func() error) {
+	settings, err := config.LoadClient(file)
+	require.NoError(f.t, err)
+	api := client.New(settings, client.WithPatience(patience))
+	defer api.Close()
+	listed, err := api.ListGateways(f.soon(), &apiv1.ListGatewaysRequest{Name: desktop})
+	require.NoError(f.t, err)
+	return func() error {
+		ctx, cancel := context.WithTimeout(f.t.Context(), 5*time.Second) // a gateway that cannot decide does not answer
+		defer cancel()
+		c, err := gateway.Open(ctx, gateway.Config{Desktop: desktop, API: listing{gateways: listed}, Token: settings.Token, Site: north})
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}
+}
 
 func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *testing.T) {
 	f := newFleet(t)
@@ -39,6 +74,8 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	}
 	whileStopped(func(home string) { require.NoError(t, exec.Command("cp", "-a", home, home+".old").Run()) })
 	require.Zero(t, f.as(alice, "desktop", "show", "alice").code)
+	enter := f.keepsGateways(ana, "alice")
+	f.eventually(func(c *assert.CollectT) { assert.NoError(c, enter()) })
 	f.expect(0, "operator", "revoke", "ana")
 	f.expect(0, "token", "revoke", "alice")
 
@@ -57,6 +94,7 @@ func TestASiteThatIsRestoredWithItsKeysOpensNothingToThoseWhoWereRevoked(t *test
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that a restore", call)
 	}
+	require.ErrorIs(t, enter(), gateway.ErrNoGateway)
 	require.Contains(t, f.as(f.admin, f.joining("north/4", invitation)...).stderr, "cannot rule out that a restore")
 
 	for _, node := range others {
