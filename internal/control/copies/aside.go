@@ -122,7 +122,7 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.folders.desktopsDir()), fs.SyncDir(s.folders.desktopsDir()), s.folders.forget(dir))
+	return moved, cmp.Or(fs.SyncDir(s.dir()), fs.MkdirAll(s.folders.desktopsDir()), fs.SyncDir(s.folders.desktopsDir()))
 }
 
 // add follows a move.

@@ -190,8 +190,8 @@ func (f *Folders) remove(rec *ledger.Desktop, dir string, doubt ledger.Doubt) {
 		}
 		if doubt == "" {
 			err = f.removeFolder(dir)
-		} else {
-			moved, err = f.asides.move(dir, doubt, rec)
+		} else if moved, err = f.asides.move(dir, doubt, rec); err == nil {
+			err = f.forget(dir)
 		}
 	}, func() {
 		if moved != nil {

@@ -292,3 +292,24 @@ func TestABorrowedCheckpointReplacesNoLaterOne(t *testing.T) {
 		s.d.remove()
 	})
 }
+
+func TestSettingACheckpointAsideLeavesItsReplicaTrusted(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		restore := s.backsUp()
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		restore()
+		s.tour("b")
+		s.rest()
+		s.hasSetLaterAside(s.site("b")...)
+		was := s.record("b/1")
+		for _, n := range s.site("b") {
+			s.stormy = true
+			n.crashDaemon()
+			s.rest()
+		}
+		require.Equal(s, was.Unlistings, s.record("b/1").Unlistings)
+		require.Equal(s, was.Epoch, s.record("b/1").Epoch)
+		s.d.remove()
+	})
+}
