@@ -40,6 +40,7 @@ I expected about 91%, from single weeks simulated earlier, and a fluid model gav
 shifts.toml has 99.8% and weekends.toml 95.3%, on seed 1. The first has room on its link, so it shows whether a change harms shift workers. Load it with `--commuters` to tune on it.
 
 In metro-month.toml, suburb-7's power cut falls inside suburb-12's three days of isolation. A site whose nodes have all restarted lets nothing leave until every other has answered, so 20 minutes without power cost that site a whole working day. The simulator charges that.
+That file has 93.8% and 93.7% on seeds 1 and 2. Of its first visits 62% are late, which alone costs 1.5 of the 3 points that the goal allows. Outages cost another 0.35.
 
 ## The bound
 
