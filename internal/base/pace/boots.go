@@ -2,6 +2,7 @@ package pace
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,9 @@ const (
 	calmWaits  = 40
 	calmWithin = 10 * time.Second
 
+	// A desktop that has had no burst for this long is taken to have written what it had to.
+	burstsApart = 2 * slowBurst
+
 	rebootsAtOnce = 8
 )
 
@@ -34,6 +38,7 @@ type Boots struct {
 	gate            *Gate
 	window          *Window
 	syncs           *Signal
+	draw            func() float64 // from 0 to 1
 	turn            *semaphore.Weighted
 	young, restarts *Places
 }
@@ -41,7 +46,7 @@ type Boots struct {
 // NewBoots returns the boots of desktops that write through the window.
 func NewBoots(w *Window) *Boots {
 	return &Boots{
-		gate: NewGate(bootWork), window: w, syncs: Syncs, turn: semaphore.NewWeighted(1),
+		gate: NewGate(bootWork), window: w, syncs: Syncs, draw: rand.Float64, turn: semaphore.NewWeighted(1),
 		young: NewPlaces(1, StartWithin), restarts: NewPlaces(rebootsAtOnce, StartWithin),
 	}
 }
@@ -77,10 +82,18 @@ type lag struct {
 }
 
 // awaitCalm goes by the node's own desktops' bursts, and by its disk, which other nodes' desktops write to too.
+//
+// Quick bursts must end too: nodes that share a disk would each add a desktop before any could feel the others'. After slow ones
+// even one desktop a node was too many, so the node sits out. It draws for how long, or all would come back at once.
 func (b *Boots) awaitCalm(ctx context.Context) {
-	longest := slowBurst
-	for began := time.Now(); time.Since(began) < min(calmWaits*longest, calmWithin); {
-		calm := true
+	longest, part := slowBurst, b.draw()
+	for began := time.Now(); ; {
+		used, earned := b.window.rest()
+		rest := time.Duration(part * float64(earned))
+		if time.Since(began) >= min(calmWaits*longest, calmWithin)+rest {
+			return
+		}
+		calm := time.Since(used) >= burstsApart+rest
 		for _, l := range []lag{b.window.lag(), b.syncs.lag()} {
 			if l.lasts || time.Since(l.ended) < calmFor {
 				calm, longest = false, max(longest, l.length)

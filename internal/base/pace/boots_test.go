@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -32,8 +33,10 @@ func bootCrowd(t *testing.T, nodes, each, parts int, takes func() time.Duration)
 	disk := make(sharedDisk, 1)
 	var crowd sync.WaitGroup
 	longest := make([]time.Duration, nodes*each)
+	seeds := rand.NewPCG(1, 1)
 	for node := range slices.Chunk(longest, each) {
 		boots := newBoots()
+		boots.draw = rand.New(rand.NewPCG(seeds.Uint64(), 1)).Float64
 		for i := range node {
 			crowd.Go(func() {
 				started, _ := boots.Admit(t.Context())
@@ -72,6 +75,22 @@ func TestACrowdOfBootsMakesNoWriteWaitLong(t *testing.T) {
 	}
 }
 
+// The rates are those of rush-hour.toml's set-up, where desktops wrote 500 MiB a second until the disk fell to a third.
+func TestNodesThatShareADiskDoNotPileBootsUpWhenItTurnsSlow(t *testing.T) {
+	for _, after := range []time.Duration{5 * time.Second, 8 * time.Second, 11 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			longest := bootCrowd(t, 15, 4, 32, func() time.Duration {
+				if time.Since(began) < after {
+					return 8 * time.Millisecond
+				}
+				return 24 * time.Millisecond
+			})
+			require.Less(t, longest, 400*time.Millisecond, "slow after %v", after)
+		})
+	}
+}
+
 func TestACrowdOfBootsOnASharedDiskThatTurnsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
@@ -101,6 +120,40 @@ func TestABootWaitsForASlowDiskButNotForEver(t *testing.T) {
 		require.Equal(t, 4*time.Second, waited(100*time.Millisecond))
 		require.Equal(t, calmWithin, waited(time.Minute))
 	})
+}
+
+func TestABootWaitsForBurstsAndTheRestThatSlowOnesEarnButNotForEver(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		bursts      int
+		each, waits time.Duration
+	}{
+		"quick ones":                {10, 21 * ms, 350 * ms},
+		"quick ones that never end": {1000, 21 * ms, calmWaits * slowBurst},
+		"a slow one":                {1, 151 * ms, 700 * ms},
+		"a very slow one":           {1, 1001 * ms, 3650 * ms},
+		"slow ones that never end":  {100, 301 * ms, calmWithin + mostRest/2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, began := newBoots(), time.Now()
+				b.draw = func() float64 { return 0.5 }
+				var writer sync.WaitGroup
+				defer writer.Wait()
+				writer.Go(func() {
+					for range c.bursts {
+						leave, _ := b.window.Enter(t.Context(), 1<<20)
+						time.Sleep(c.each)
+						leave()
+					}
+				})
+				synctest.Wait()
+				_, err := b.Admit(t.Context())
+				require.NoError(t, err)
+				require.InDelta(t, c.waits, time.Since(began), float64(slowBurst))
+			})
+		})
+	}
 }
 
 func TestRebootsWaitOnlyForEachOthersProcesses(t *testing.T) {

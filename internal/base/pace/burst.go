@@ -15,6 +15,10 @@ const (
 	// A write that is under way for longer shows that the node has enough to do. The bytes in the window would not:
 	// they say nothing of what the disk takes in a second, or of who else uses it.
 	slowBurst = 50 * time.Millisecond
+
+	// The window earns restTimes as much rest as the time for which some write in it is slow. Rest runs out as time passes.
+	restTimes = 8
+	mostRest  = 5 * time.Second
 )
 
 // Bursts is the process's window.
@@ -24,9 +28,12 @@ var Bursts = NewWindow()
 type Window struct {
 	room *Places
 
-	mu   sync.Mutex
-	slow int // writes that have been under way for slowBurst
-	last lag
+	mu      sync.Mutex
+	used    time.Time // when a write last began or ended
+	slow    int       // writes that have been under way for slowBurst
+	counted time.Time // when slow last changed
+	last    lag
+	rested  time.Time // when the rest that it has earned runs out
 }
 
 // NewWindow returns an empty window.
@@ -34,10 +41,10 @@ func NewWindow() *Window { return &Window{room: NewPlaces(burstWindow, burstWith
 
 // Enter waits for the turn of a write of a few megabytes at most. Callers go in the order that they came.
 func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error) {
-	began := time.Now()
+	began := w.use()
 	slow := time.AfterFunc(slowBurst, func() { w.count(1, began) })
 	end := func() {
-		if !slow.Stop() {
+		if w.use(); !slow.Stop() {
 			w.count(-1, began)
 		}
 	}
@@ -52,11 +59,23 @@ func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 	}, nil
 }
 
+func (w *Window) use() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.used = time.Now()
+	return w.used
+}
+
 func (w *Window) count(slow int, began time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	now := time.Now()
+	if w.slow > 0 {
+		w.rested = now.Add(min(max(w.rested.Sub(now), 0)+restTimes*now.Sub(w.counted), mostRest))
+	}
+	w.counted = now
 	if w.slow += slow; slow < 0 {
-		w.last.length, w.last.ended = time.Since(began), time.Now()
+		w.last.length, w.last.ended = now.Sub(began), now
 	}
 	w.last.lasts = w.slow > 0
 }
@@ -66,4 +85,14 @@ func (w *Window) lag() lag {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.last
+}
+
+// rest returns when the window was last used, and how much rest it had earned by then.
+func (w *Window) rest() (since time.Time, length time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rested.After(w.used) {
+		length = w.rested.Sub(w.used)
+	}
+	return w.used, length
 }
