@@ -39,6 +39,9 @@ type console struct {
 	unread        int      // a copy of QEMU's end of the first
 
 	line session.Line // so that one paste is not mixed with the next
+
+	given, taken uint64 // bytes of input that went into the pipe, and that had left it at the last check
+	unheeded     int    // checks since the guest took any of what waits
 }
 
 func newConsole(t *transcript) (*console, error) {
@@ -81,13 +84,27 @@ func (c *console) putBack() {
 	c.waiting = 0
 }
 
+// backlog returns how many bytes of input QEMU has yet to read.
+func (c *console) backlog() int { return moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)) }
+
+// check returns for how many calls in a row the guest has left its input untouched, as when it is asleep.
+func (c *console) check() int {
+	taken := c.given - uint64(c.backlog())
+	if c.unheeded++; taken == c.given || taken != c.taken {
+		c.unheeded = 0
+	}
+	c.taken = taken
+	return c.unheeded
+}
+
 // takeInput keeps a connection's ticket in the second word of its state.
 func (c *console) takeInput(conn *session.Conn) {
 	state, input := conn.State()[8:], conn.Input()
 	ticket := binary.LittleEndian.Uint64(state)
 	if len(input) > 0 && c.line.Admits(&ticket) {
-		room := max(maxTyped-moved(unix.IoctlGetInt(c.unread, unix.TIOCINQ)), 0)
-		conn.Consume(moved(unix.Write(c.typed, input[:min(len(input), room)])))
+		n := moved(unix.Write(c.typed, input[:min(len(input), max(maxTyped-c.backlog(), 0))]))
+		conn.Consume(n)
+		c.given += uint64(n)
 	}
 	if len(conn.Input()) > 0 || conn.Unfinished() {
 		c.line.Hold(ticket)

@@ -17,6 +17,9 @@ const (
 	// A guest whose network has not answered a user is woken after wakeAfter, and is reported after deadAfter, which outlasts a restart.
 	wakeAfter = time.Second
 	deadAfter = 30 * time.Second
+
+	// One that takes no input from its console is woken too, but never reported, since it may just have no reader there.
+	consoleWakeAfter = 2 * time.Second
 )
 
 // vitals follow a machine that should be running.
@@ -24,6 +27,10 @@ type vitals struct {
 	checkAt clock.Time
 	missed  atomic.Int32 // checks since QEMU last answered
 	halted  atomic.Bool  // as of that answer
+
+	// When the guest last restarted itself, by QEMU's clock: as of that answer, and as the relay has been told.
+	restarted atomic.Int64
+	told      int64
 }
 
 // checkVitals does what is due, and says why the guest does not really run, if it does not.
@@ -33,12 +40,22 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		if w.checkAt = now.Add(checkEvery); v.disk.traffic.inFlight.Load() == 0 { // a wait for the disk is the disk's to report
 			w.missed.Add(1)
 		}
+		// The taps end, or a guest with no network would never lock its screen.
+		unheeded := time.Duration(v.users.console.check()) * checkEvery
+		asleep := wakeAfter <= ignored && ignored < deadAfter || consoleWakeAfter <= unheeded && unheeded < deadAfter
 		v.qemu.aside(func() {
 			w.halted.Store(v.qemu.revive())
-			if w.missed.Store(0); wakeAfter <= ignored && ignored < deadAfter { // or a guest with no network would never lock its screen
+			if at := v.qemu.monitor.Last("RESET").At; !at.IsZero() {
+				w.restarted.Store(at.UnixMicro())
+			}
+			if w.missed.Store(0); asleep {
 				v.qemu.wake()
 			}
 		})
+	}
+	if at := w.restarted.Load(); at != w.told {
+		w.told = at
+		v.users.screen.Restarted()
 	}
 	switch {
 	case w.missed.Load() > deafAfter:

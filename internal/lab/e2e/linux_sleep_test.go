@@ -4,13 +4,16 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -27,4 +30,25 @@ func TestAUsersConnectionWakesAGuestThatHasSuspendedItself(t *testing.T) {
 		require.True(t, lines.Scan(), lines.Err())
 	}
 	s.eventually(func(c *assert.CollectT) { assert.Contains(c, s.run("ls /tmp"), "woken") })
+}
+
+func TestTypingAtItsConsoleWakesAGuest(t *testing.T) {
+	takeTurn(t)
+	g := emptyWorld(t).bootLinux(testbed.Options{Sites: threeSites(), Loopback: true})
+	shell := g.login()
+	require.NoError(t, shell.Type("until echo freeze >/sys/power/state; do :; done; echo has slept"))
+	var typing sync.WaitGroup
+	defer typing.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	typing.Go(func() {
+		for clock.Sleep(ctx, poll) == nil {
+			_ = shell.Type("") // the reader fails too
+		}
+	})
+	for line := ""; !strings.HasSuffix(line, "has slept"); {
+		var err error
+		line, err = shell.Line()
+		require.NoError(t, err)
+	}
 }

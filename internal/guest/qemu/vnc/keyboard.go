@@ -23,7 +23,7 @@ const (
 )
 
 // Positions are the keys' XT scan codes, with the high bit in place of the prefix E0.
-const leftShift, altGr = 0x2a, 0xb8
+const leftShift, spaceBar, altGr = 0x2a, 0x39, 0xb8
 
 // modifierKeys are the positions that hold a modifier in the usual layouts.
 var modifierKeys = map[uint8]level{
@@ -111,6 +111,9 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 	k, needed := keyID{position: uint8(position)}, held
 	if position == 0 || position > math.MaxUint8 {
 		if k, needed = v.locate(sym, held); k == (keyID{}) {
+			if down && held&shortcut == 0 {
+				v.compose(f, character(sym), held)
+			}
 			return true
 		}
 	}
@@ -122,7 +125,7 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 		v.comeBack(f)
 	}
 	if down && needed != held {
-		v.tapAt(f, k, held, needed)
+		f.sendKeys(v.tap(k, held, needed)...)
 		return true
 	}
 	if !v.noteModifier(k, sym, down) {
@@ -139,13 +142,20 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 
 // locate returns the key for a symbol that came with no position, if the guest has one, and the level at which it types that.
 func (v *viewer) locate(sym uint32, held level) (keyID, level) {
-	c := character(sym)
-	position, at := v.layout.find(c)
-	switch {
+	switch c := character(sym); {
 	case isAltGr(sym):
 		return keyID{position: altGr}, held
 	case c <= ' ': // which is the same key in every layout
 		return keyID{sym: sym}, held
+	default:
+		return v.keyFor(c, held)
+	}
+}
+
+// keyFor is locate for a character.
+func (v *viewer) keyFor(c rune, held level) (keyID, level) {
+	position, at := v.layout.find(c)
+	switch {
 	case held&shortcut != 0 && at&^held&withAltGr == 0: // but Windows sends AltGr as Ctrl and Alt
 		at = held
 	case v.relay.locks.On&capsLock != 0 && v.layout.isLetter(c):
@@ -154,8 +164,23 @@ func (v *viewer) locate(sym uint32, held level) (keyID, level) {
 	return keyID{position: position}, at
 }
 
-// tapAt types a key at another level than the viewer holds, as RFC 6143 asks. It is not left down, since it would repeat at the wrong one.
-func (v *viewer) tapAt(f *feed, k keyID, held, needed level) {
+// compose types a character that the guest makes with a dead key, as the user's own machine did before the viewer saw it.
+func (v *viewer) compose(f *feed, c rune, held level) {
+	dead, base := v.layout.spell(c)
+	if dead == 0 {
+		return
+	}
+	v.comeBack(f)
+	var events [][]byte
+	for _, part := range []rune{dead, base} {
+		k, needed := v.keyFor(part, held)
+		events = append(events, v.tap(k, held, needed)...)
+	}
+	f.sendKeys(events...)
+}
+
+// tap returns the events that type a key at another level than the viewer holds, as RFC 6143 asks. It is not left down, since it would repeat at the wrong one.
+func (v *viewer) tap(k keyID, held, needed level) [][]byte {
 	var before, after [][]byte
 	for _, m := range v.modifiers() {
 		if m.level()&^needed != 0 {
@@ -168,7 +193,7 @@ func (v *viewer) tapAt(f *feed, k keyID, held, needed level) {
 		}
 	}
 	slices.Reverse(after)
-	f.sendKeys(slices.Concat(before, [][]byte{k.event(true), k.event(false)}, after)...)
+	return slices.Concat(before, [][]byte{k.event(true), k.event(false)}, after)
 }
 
 // sendKeys leaves the guest a gap for each event before the next.

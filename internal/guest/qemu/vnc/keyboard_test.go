@@ -98,6 +98,14 @@ func TestSymbolsAreFoundInTheGuestsLayout(t *testing.T) {
 		{"fr", "+10 -10 +2a +02 -02 -2a -02", [][]byte{tap('a'), tap('1')}},
 		{"ru", "+22 -22 +22 -22", [][]byte{tap(0x6d0), tap(0x0100043f)}},
 		{"pl", "+b8 +26 -26 -b8 -26", [][]byte{tap(0x1b3)}},
+		{"fr", "+1a -1a +12 -12", [][]byte{tap('ê')}},
+		{"es", "+ffe1 -ffe1 +28 -28 +ffe1 +1e -1e", [][]byte{key(shiftSym, true), tap('Á')}},
+		{"cz", "+2a +0d -0d -2a +31 -31", [][]byte{tap(0x1f2)}}, // ň
+		{"de", "+29 -29 +39 -39", [][]byte{tap('^')}},
+		{"de", "+ffe5 -ffe5 +0d -0d +12 -12", [][]byte{tap(capsSym), tap('É')}},
+		{"de", "+ffe3", [][]byte{key(ctrlSym, true), tap('^')}},
+		{"ru", "+ffe3 +2e -2e", [][]byte{key(ctrlSym, true), tap('c')}},
+		{"ru", "+1e -1e +2a +03 -03 -2a -03", [][]byte{tap('a'), tap('@')}},
 	} {
 		t.Run(c.layout+" "+c.want, func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +121,16 @@ func TestEveryLayoutFitsTheKeys(t *testing.T) {
 		require.Len(t, []rune(l.levels[0]), len(characterKeys), l.name)
 		for _, row := range l.levels {
 			require.LessOrEqual(t, len([]rune(row)), len(characterKeys), l.name)
+		}
+	}
+}
+
+func TestEveryLayoutTypesAllOfASCII(t *testing.T) {
+	for i, l := range layouts {
+		for c := '!'; c <= '~'; c++ {
+			position, _ := Layout(i).find(c)
+			dead, _ := Layout(i).spell(c)
+			require.True(t, position != 0 || dead != 0, "%s lacks %c", l.name, c)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func (k *lockKeeper) follow(f *feed) {
 	}
 }
 
+// Restarted says that the guest has restarted in place, which turns off a lock that had no light to show it.
+func (r *Relay) Restarted() { r.locks.On = r.locks.Lit }
+
 func (k *lockKeeper) pressed(sym uint32) {
 	if lock := lockSyms[sym]; lock != 0 {
 		k.turn(lock)

@@ -1,0 +1,11 @@
+# After a guest restarted itself, letters came in the wrong case
+
+**Found by** reading how the [lock keys](../viewer-input.md#lock-keys) are followed.
+
+**Cause.** Where Caps Lock has no light, as on Debian's text console, the relay knows it only by counting presses. A restart in place turned it off unseen, and the count stayed wrong until the desktop was stopped.
+
+**Fix.** The supervisor's check each second notices QEMU's `RESET` event, and the locks then become what the lights show.
+
+**What is left.** A restart in the last second before a move is missed.
+
+**Test.** `TestARestartInPlaceTurnsOffACapsLockThatHasNoLight`.
