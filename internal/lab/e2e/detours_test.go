@@ -123,3 +123,21 @@ func TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
 	nft("delete table ip f")
 	w.whole()
 }
+
+// It needs nft. Each move is a first visit, so a layer must cross too.
+func TestAFirewallThatDropsOnlyTCPBetweenSitesIsGoneRound(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	wall := func(node cluster.Node, from cluster.Site) {
+		rules := "add table ip f; add chain ip f in { type filter hook input priority 0; }"
+		for _, far := range w.Nodes(from) {
+			rules += fmt.Sprintf("; add rule ip f in ip saddr %s meta l4proto tcp drop", netip.MustParseAddrPort(w.nodes[far].APIListen).Addr())
+		}
+		require.NoError(t, w.links().Do(node, exec.Command("nft", rules).Run))
+	}
+	leaves, arrives := w.boot("alice", light()), w.boot("bob", light())
+	wall(leaves.host(), south)
+	wall("west/1", north)
+	move(leaves, south)
+	move(arrives, cluster.Node("west/1"))
+	require.Zero(t, leaves.reboots()+arrives.reboots())
+}

@@ -54,10 +54,13 @@ type pipe struct {
 func (t *Transport) reach(ctx context.Context, p *peer, at port, redial time.Duration) (pipe, error) {
 	for {
 		leg := p.way.tell((*detour.Finder).Dial)
+		began := time.Now()
+		stuck := time.AfterFunc(stuckAfter, func() { p.way.dialFailed(leg, began) })
 		conn, err := t.reachBy(ctx, p, leg, at, redial)
-		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+		if stuck.Stop(); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
 			return conn, err
 		}
+		p.way.dialFailed(leg, began)
 		select { // a missing route fails at once, before a detour has been found
 		case <-leg.ctx.Done():
 		case <-time.After(detour.FoundWithin):
@@ -73,11 +76,7 @@ func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at port, red
 	defer cancel()
 	defer context.AfterFunc(leg.ctx, cancel)()
 	if leg.via == nil {
-		began := time.Now()
 		tcp, err := t.connect(ctx, at.of(p.Contact), redial)
-		if err != nil && at == peerPort && !errors.Is(err, syscall.ECONNREFUSED) {
-			p.way.dialFailed(began)
-		}
 		return pipe{tcp, tcp, p.way, leg}, err
 	}
 	outer, err := t.dialDirectly(ctx, leg.via.Contact, tunnelPurpose, redial)

@@ -26,8 +26,9 @@ type way struct {
 	due    clock.Time // for which the timer is set
 	leg    *leg
 
-	answeredAt []time.Time // the last few direct knocks
-	udpOnly    bool        // the direct way takes knocks and no connections, so its answers do not count
+	answeredAt []time.Time  // the last few direct knocks
+	udpOnly    bool         // the direct way takes knocks and no connections, so its answers do not count
+	shunned    cluster.Site // and nor do those through this site's nodes, which meet the same firewall
 
 	trip, leastTrip time.Duration // of knocks by the chosen way
 }
@@ -127,6 +128,9 @@ func (w *way) answered(number runID) {
 			return
 		}
 	}
+	if via.Node != detour.Direct && via.Node.Site() == w.shunned {
+		return
+	}
 	now := w.t.now()
 	w.finder.Answered(now, via.Node)
 	if w.follow(); via.Node == w.leg.node() {
@@ -141,6 +145,9 @@ const (
 	// A connection is asked for several times within refutedAfter. One that is still not taken so long after an answer meets a firewall.
 	refutedAfter = 2 * streamRedial
 	redialEvery  = 2 * time.Second
+
+	// stuckAfter is when a dial counts as failed, although its caller still waits.
+	stuckAfter = 2 * time.Second
 )
 
 // answeredBetween reports whether a direct knock has been. It needs the lock.
@@ -148,15 +155,23 @@ func (w *way) answeredBetween(from, to time.Time) bool {
 	return slices.ContainsFunc(w.answeredAt, func(at time.Time) bool { return at.After(from) && at.Before(to) })
 }
 
-// dialFailed follows a direct dial that has had no answer since it began.
-func (w *way) dialFailed(began time.Time) {
+// dialFailed follows a dial that has had no answer since it began.
+// A firewall between sites is at one end, so if it stops a detour too, a third node of the other site is beside it.
+func (w *way) dialFailed(by *leg, began time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.udpOnly && w.answeredBetween(began, time.Now().Add(-refutedAfter)) {
+	switch {
+	case by != w.leg:
+		return
+	case by.via == nil && !w.udpOnly && w.answeredBetween(began, time.Now().Add(-refutedAfter)):
 		w.udpOnly = w.t.spawn(w.redial)
-		w.finder.Dial(w.t.now())
-		w.follow()
+	case by.via != nil && w.udpOnly && w.p.Node.Site() != w.t.self.Site() && time.Since(began) >= refutedAfter:
+		w.shunned = by.via.Node.Site()
+	default:
+		return
 	}
+	w.finder.Dial(w.t.now())
+	w.follow()
 }
 
 // redial ends udpOnly once the direct way takes a connection, or answers nothing at all.
@@ -169,7 +184,9 @@ func (w *way) redial() {
 		}
 		w.mu.Lock()
 		udpOnly = err != nil && !errors.Is(err, syscall.ECONNREFUSED) && w.answeredBetween(time.Now().Add(-maxSilence-redialEvery), time.Now())
-		w.udpOnly = udpOnly
+		if w.udpOnly = udpOnly; !udpOnly {
+			w.shunned = ""
+		}
 		w.mu.Unlock()
 	}
 }
