@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest) (*apiv1.ForecastMoveResponse, error) {
@@ -23,6 +24,12 @@ func (s *server) ForecastMove(ctx context.Context, q *apiv1.ForecastMoveRequest)
 			return nil, fmt.Errorf("desktop %s is %w", v.Name, ledger.ErrBusy)
 		case v.Site == site && (node == "" || node == v.Host.Node):
 			return &apiv1.ForecastMoveResponse{AlreadyThere: true}, nil
+		case !v.hostLive && v.hosting.Epoch == 0:
+			return &apiv1.ForecastMoveResponse{Wait: fmt.Sprintf("its host %s is down, and must return or be replaced first", v.Host.Node)}, nil
+		case v.Recovering():
+			return &apiv1.ForecastMoveResponse{Wait: v.trouble()}, nil
+		case v.GuestTrouble() == guest.Hung || v.GuestTrouble() == guest.EmulatorHung:
+			return &apiv1.ForecastMoveResponse{Refusal: v.GuestTrouble() + ", so it cannot be paused"}, nil
 		}
 		e, err := s.DryRun(ctx, q.GetName(), site, node)
 		if err != nil {

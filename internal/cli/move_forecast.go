@@ -26,6 +26,10 @@ func forecastMove(cmd *cobra.Command, api *client.Client, name, to string, outpu
 			show.Line(w, "%s is already at %s", name, to)
 			return
 		}
+		if f.GetDuration() == nil {
+			show.Line(w, "A move of %s to %s would wait: %s. There are no figures until then.", name, to, f.GetWait())
+			return
+		}
 		rows := [][]string{
 			{"host", f.GetHost()},
 			{"lacking there", show.Bytes(f.GetLackingBytes()) + " of " + show.Bytes(f.GetStateBytes())},

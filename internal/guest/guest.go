@@ -184,3 +184,9 @@ type Emulator interface {
 
 // WarmsUpWithin is how long a move's figures wait for Emulator.AwaitWarmUp.
 const WarmsUpWithin = 2 * time.Second
+
+// The troubles in which a guest cannot be paused, and so cannot move.
+const (
+	Hung         = "its process does not answer"
+	EmulatorHung = "its QEMU does not answer"
+)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 
 	// hungAfter leaves room for a busy node.
 	hungAfter = BeatWithin + 3*time.Second
-
-	hung = "its process does not answer"
 )
 
 // vitals are the part of the control page in which a guest says how it is.
@@ -47,7 +46,7 @@ func (c Control) troubleAt(p Permit) string {
 	case !p.MayRun() || c.off.Load() != 0:
 		return ""
 	case beat != 0 && p.Now.Sub(beat) > hungAfter:
-		return hung
+		return guest.Hung
 	}
 	return c.said()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest"
 )
 
 func TestAGuestThatMayRunAndDoesNotSaysWhy(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAGuestThatMayRunAndDoesNotSaysWhy(t *testing.T) {
 	c.Beat(at(time.Hour))
 	require.Empty(t, c.troubleAt(at(time.Hour+hungAfter)))
 	late := at(time.Hour + hungAfter + 1)
-	require.Equal(t, hung, c.troubleAt(late))
+	require.Equal(t, guest.Hung, c.troubleAt(late))
 	late.command++
 	require.Empty(t, c.troubleAt(late), "it is paused")
 

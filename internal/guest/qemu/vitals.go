@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 )
 
@@ -59,7 +60,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 	}
 	switch {
 	case w.missed.Load() > deafAfter:
-		return "its QEMU does not answer"
+		return guest.EmulatorHung
 	case w.halted.Load():
 		return "its QEMU keeps halting it"
 	case ignored >= deadAfter && v.users.lan.HasSpoken():

@@ -76,7 +76,7 @@ function forecast(name, to) {
   if (!f) return h('p', {}, muted(error ? `No forecast: ${error}` : 'Watching the desktop for a forecast…'))
   if (f.alreadyThere) return notice('', 'It is already there.')
   if (f.refusal) return notice('bad', `It would be refused: ${f.refusal}`)
-  return [f.wait && notice('warn', `It would have to wait: ${f.wait}`), figures([
+  return [f.wait && notice('warn', `It would have to wait: ${f.wait}`), f.duration && figures([
     ['Would send', bytes(num(f.bytes) + num(f.layerBytes))], ['Would take', span(seconds(f.duration))], ['Freeze', span(seconds(f.freeze))],
   ])]
 }
