@@ -14,7 +14,7 @@ It needed little: datagrams could already be relayed, for RELEASE, and a knock w
 Nodes of protocol version 3 answer direct knocks and so are never detoured to, and a site that is being upgraded is no worse off than before.
 
 A tester's firewall dropped only TCP. Knocks were answered, and a host that was cut so from its leader lost its desktops' memory. So a dial that gets no answer, while a knock does, now sets the direct way's answers aside until a dial succeeds.
-That takes about 2 s, in which a lease may lapse. Between sites it is not enough, since knocks may choose a third node that the same firewall stops. Passing such a node over for 15 s was tried: 4 of 10 first visits then arrived within a minute, and the rest could not fetch their layer. That was not traced, and not kept. The simulation does not have this part.
+That takes about 2 s, in which a lease may lapse. Between sites it is not enough, since knocks may choose a third node that the same firewall stops. Passing such a node over for 15 s was tried: 4 of 10 first visits then arrived within a minute, and the rest could not fetch their layer. That was not kept, and [a later fix](bugs/tcp-firewall-stops-moves.md) has the cause. The simulation does not have this part.
 
 ## What knocks cost
 
