@@ -24,6 +24,7 @@ so weekends and shifts are learnt without a calendar or a time zone. Until there
 
 A link that is too small cannot keep every standby fresh. If it kept them all equally stale, every user would be late. So it first serves the desktops that are cheapest to finish.
 A desktop's cost is the bytes that its standby lacks, plus those that it will change before it leaves, divided by the probability that it goes to that site.
+It is also divided by how soon the desktop may leave: the chance of each of the next days, counting for 1/e with each day until then.
 
 On a crowded link, the users who are late are therefore those who change the most. So that the same ones do not lose every day, each of the first five late trips in a row from one site takes about a tenth off a desktop's cost.
 That lets users who cost about the same take turns. A much dearer one gets its turn after five to nine late trips, chosen at random so that not all have theirs on one day. Each late trip then divides its cost by four, until it is on time again.
@@ -64,8 +65,9 @@ A new move counts as larger by what the link carries in about a second, which fa
 
 One large move can make several small ones late, by delaying their copies ahead. So before it admits a move, the scheduler sets aside the rate that would finish, within an hour, the refreshes of the desktops that cost less than the move.
 
-A move that will be late anyway normally waits behind copying ahead, because that copying keeps other users on time. It goes before copying ahead in four cases:
+A move that will be late anyway normally waits behind copying ahead, because that copying keeps other users on time. It goes before copying ahead in five cases:
 
+- It is worth more for each byte than the copy that is a minute of the link back in their queue, at one trip for each hour that it has waited.
 - It is the fetch of a layer that moves or boots are waiting for.
 - The link could carry it in ten seconds.
 - Sending its user's screen across the WAN for an hour would take more bytes than the move has left.

@@ -63,3 +63,13 @@ func (b *backlog) judge(total int64) {
 func (b *backlog) useful() []*entry {
 	return b.flows[:sort.Search(len(b.flows), func(i int) bool { return b.flows[i].Spare })]
 }
+
+// worthAt returns the worth of the useful flow that is so many bytes back in the queue, or of the last if that is shorter.
+func (b *backlog) worthAt(depth int64) (worth float64) {
+	for _, e := range b.useful() {
+		if worth, depth = e.Worth, depth-e.Bytes; depth < 0 {
+			break
+		}
+	}
+	return worth
+}

@@ -14,6 +14,10 @@ const (
 	// So does one that has waited out a whole rush. After twice that, the oldest even gets a part of the link before moves that can be on time.
 	overdueAfter, starvedAfter = 2 * Hour, 4 * Hour
 
+	// Before that, a late move is worth a trip for each hour that it has waited, and passes the copies ahead that are worth less for each byte.
+	// It is held against the copy that is so far back in their queue, since the first are often inquiries and remnants.
+	waitOfATrip, rivalDepth = Hour, Minute
+
 	// A new move counts as longer by a part of what is left of newFor.
 	newFor, newPart = Minute / 15, 4
 
@@ -23,6 +27,12 @@ const (
 	announcedLife = Day         // of an operator's hint, which may be given the evening before
 	passingLife   = 30 * Minute // of a hint from a user on the way, which is about a commute
 	lateBy        = 3 * Hour    // that a user may be, and still be expected to make the usual trip
+
+	// A day of a user's habit comes to count for 1/e in habitFades, and one on which they stayed for nothing after habitLife.
+	habitFades, habitLife = 21 * Day, 140 * Day
+
+	punctuality = 20 * Minute // the scale of the logistic spread around each time at which a user has left
+	soonFades   = Day         // a copy for a trip that is so far off counts for 1/e, since the link has other chances to carry it
 
 	// A desktop with no precedent is expected to stay for guessedStay, a long night, and always for guessedLeft more.
 	guessedStay, guessedLeft = 12 * Hour, 2 * Hour
@@ -45,6 +55,10 @@ const (
 	earlyShare    = 0.4 // of precedents that left before the time for which a standby is made ready
 	passingChance = 0.3 // that a user stops at a site that they are coming closer to
 	usefulChance  = 0.5 // below which a copy goes only if the link has nothing better to do
+
+	// Whether a user comes on some day of the week is judged by that day in earlier weeks, and this much by each other day.
+	// A guess counts as one of those, so a user of whom nothing is known is expected daily.
+	otherDayWeight, guessedChance = 1.0 / 32, 0.9
 
 	// Each late trip in a row makes a desktop's copies worth a little more, so that users who cost about the same take turns, which is free.
 	missedWeight = 1.1

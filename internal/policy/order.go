@@ -53,6 +53,7 @@ func (s *Schedule) rankWaiting(now clock.Time, uplink Uplink, total int64) int {
 	rate := int64(float64(room) * plannedShare)
 	rankMoves(s.affordable(moves, uplink, rate), uplink, rate)
 	if len(moves) > 0 {
+		s.outbid(moves, uplink.Scale, rate)
 		if oldest := slices.MinFunc(moves, compareDue); oldest.rank.standing != timely && oldest.waited > uplink.Scale.Clock(starvedAfter) {
 			oldest.rank.standing = starved
 		}
@@ -90,6 +91,21 @@ func (s *Schedule) affordable(moves []*entry, uplink Uplink, rate int64) []*entr
 	}
 	s.scratch.before, s.scratch.kept = before, kept
 	return kept
+}
+
+// outbid lets the late moves go first that are worth more for each byte than the copies ahead.
+// So a backlog waits while the link serves users who are about to come, and drains as soon as it only serves tomorrow's.
+func (s *Schedule) outbid(moves []*entry, scale Scale, rate int64) {
+	if !slices.ContainsFunc(moves, func(e *entry) bool { return e.rank.standing == late }) {
+		return
+	}
+	rival := s.ahead.worthAt(carried(rate, scale.Clock(rivalDepth)))
+	for _, e := range moves {
+		trips := float64(e.waited) / float64(scale.Clock(waitOfATrip))
+		if e.rank.standing == late && trips*worthUnit > rival*float64(e.Bytes) {
+			e.rank.standing = pressing
+		}
+	}
 }
 
 // slack returns the time that is left for a move's rounds, if it is to be on time.

@@ -42,6 +42,21 @@ func TestAMoveThatCannotBeOnTimeWaitsOnlyForUsefulCopies(t *testing.T) {
 	require.Equal(t, OnLink(useful.Bytes, b.whole()), b.granted[0].Wait)
 }
 
+func TestALateMoveWaitsOnlyForCopiesThatAreWorthMore(t *testing.T) {
+	copyOf := func(flow uint64, bytes, cost int64) Demand {
+		d := demand(flow, AheadClass, bytes)
+		d.Worth = worthUnit / float64(cost)
+		return d
+	}
+	today, tomorrow := copyOf(1, 1000*mib, 1000*mib), copyOf(1, 1000*mib, 8000*mib)
+	require.EqualValues(t, 1, first(t, waiting(0, heavyDay, 30*time.Minute), today))
+	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 30*time.Minute), tomorrow))
+	require.EqualValues(t, 0, first(t, waiting(0, 400*mib, 30*time.Minute), today), "it needs less")
+	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 90*time.Minute), today), "it has waited longer")
+	require.EqualValues(t, 0, first(t, waiting(0, heavyDay, 30*time.Minute), tomorrow, copyOf(2, 100*mib, 100*mib)), "one remnant does not stand for the queue")
+	require.EqualValues(t, 2, first(t, waiting(0, heavyDay, 30*time.Minute), tomorrow, waiting(2, heavyDay, 0)), "it makes no other move late")
+}
+
 func TestALayerThatMovesWaitForGoesBeforeCopiesAheadHoweverLongItTakes(t *testing.T) {
 	layer := waiting(0, 256*mib, time.Hour)
 	layer.Blocks = true

@@ -40,7 +40,7 @@ const (
 // At each look its owner calls Look, sorts what the standby lacks by TierOf, and calls Bid.
 //
 // A link that is too small cannot keep every standby fresh, and one that keeps them all equally stale makes everyone late.
-// So a refresh is worth the chance that it is used, over all that its desktop will still cost: the cheapest are finished first.
+// So a refresh is worth the chance that it is used soon, over all that its desktop will still cost: the cheapest are finished first.
 type Refresh struct {
 	Scale  Scale
 	Memory int64 // the desktop's, in bytes
@@ -129,7 +129,7 @@ func (r *Refresh) least() int64 {
 func (r *Refresh) worth(cost float64) float64 {
 	p := r.prospect
 	owed := math.Pow(missedWeight, float64(min(p.Missed, turnAfter))) * math.Pow(turnWeight, float64(min(p.Turns, turnAfter)))
-	return p.Chance * owed * worthUnit / cost
+	return p.Chance * (1 - p.Later) * owed * worthUnit / cost
 }
 
 // cost returns the bytes that it should still take to have the desktop arrive: what the standby

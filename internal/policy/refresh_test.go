@@ -45,6 +45,11 @@ func TestTheCheapestDayGoesFirstAndNotTheSmallestRefresh(t *testing.T) {
 		"one that stays for the weekend can wait")
 }
 
+func TestAUserWhoWillProbablyComeGoesBeforeACheaperOneWhoWillNot(t *testing.T) {
+	coming, staying := looked(4*time.Hour, 4*time.Hour, sure), looked(4*time.Hour, 4*time.Hour, Prospect{Chance: 1, Later: 0.8})
+	require.Greater(t, worthOf(t, coming, lacking(600)), worthOf(t, staying, lacking(300)))
+}
+
 func TestAUserWhoIsAlwaysLateGetsATurn(t *testing.T) {
 	light := worthOf(t, looked(4*time.Hour, 4*time.Hour, sure), lacking(200))
 	worth := func(mibs int64, missed, turns int) float64 {

@@ -32,6 +32,9 @@ type Prospect struct {
 	Announced bool      // by an operator's hint
 	Leaves    time.Time // when the desktop is expected to
 
+	// Later is the share of a copy's worth that is lost because the desktop may not leave for a while, or on that day at all.
+	Later float64
+
 	// What a stay here has usually cost the link, and how long it has lasted. They are zero if there has been none.
 	UsualBytes int64
 	UsualStay  time.Duration
@@ -48,7 +51,7 @@ func (p Prospect) Surprises(last Prospect, now time.Time) bool {
 // Prospects returns where a desktop is likely to go next: the sites that an operator has announced, and then the likeliest first.
 func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []Prospect {
 	precedents := r.precedents(now, scale)
-	like := Prospect{Leaves: r.leaves(now, scale, precedents)}
+	like := Prospect{Leaves: r.leaves(now, scale, precedents), Later: 1 - r.attendance(now, scale).soon()}
 	like.UsualBytes, like.UsualStay = r.usualStay()
 	like.Missed, like.Turns = r.missed(onTime)
 	var prospects []Prospect
@@ -70,10 +73,10 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 		switch age := now.Sub(h.Given); {
 		case !h.Passing && age < scale.Clock(announcedLife):
 			p := at(h.Site)
-			p.Chance, p.Announced = 1, true
+			p.Chance, p.Announced, p.Later = 1, true, 0
 		case h.Passing && age < scale.Clock(passingLife) && h.Given.After(r.since()):
 			p := at(h.Site)
-			p.Chance, p.Leaves = max(p.Chance, passingChance), now
+			p.Chance, p.Leaves, p.Later = max(p.Chance, passingChance), now, 0
 		}
 	}
 	slices.SortFunc(prospects, compareProspects)

@@ -108,7 +108,9 @@ func TestUsersWhoWereLateTogetherHaveTheirTurnsOnDifferentDays(t *testing.T) {
 func TestACommutesTimesServeUntilTripsHaveShownOthers(t *testing.T) {
 	commute := Commute{Home: "home", Work: "work", LeavesHome: 6 * Hour}
 	fresh := &Routine{Site: "home", Commute: commute}
-	require.Equal(t, []Prospect{{Site: "work", Chance: 1, Leaves: monday.Add(day + 6*time.Hour)}}, fresh.Prospects(monday.Add(20*time.Hour), 1, usual.OnTime))
+	got := fresh.Prospects(monday.Add(20*time.Hour), 1, usual.OnTime)
+	require.Equal(t, []Prospect{{Site: "work", Chance: 1, Leaves: monday.Add(day + 6*time.Hour), Later: got[0].Later}}, got)
+	require.InDelta(t, 0.38, got[0].Later, 0.01, "it is expected in ten hours")
 
 	now := monday.Add(2*day + 20*time.Hour)
 	known := commuted(now)
@@ -161,6 +163,7 @@ func TestProspectsAreFewDistinctAndScaleWithTheDay(t *testing.T) {
 			seen[p.Site], chances = true, chances+p.Chance
 			require.Equal(t, p.Site, scaled[i].Site)
 			require.Equal(t, p.Leaves.Sub(monday)/scale, scaled[i].Leaves.Sub(monday))
+			require.InDelta(t, p.Later, scaled[i].Later, 1e-6)
 		}
 		require.LessOrEqual(t, chances, 1+1e-9)
 	})
