@@ -27,7 +27,8 @@ Each person, day and event has its own random stream, and makes every draw wheth
 
 ## What today's policy gets
 
-[performance.md](../docs/performance.md#a-month-simulated) has the table. On month.toml with seed 1:
+This is bd0bd81's, before [who-is-coming](who-is-coming.md). On seeds 1 to 5, month.toml had 84.1, 83.7, 84.1, 83.7 and 83.6% on time, and month-day.toml 79.0, 82.0, 81.4, 78.4 and 85.6%.
+A mean of 2,062 trips of the month never got their desktop. On month.toml with seed 1:
 
 - Evenings are 99.8% on time and mornings 68.5%. Light desktops have 94% of their mornings, office ones 66% and heavy ones 21%.
 - Mornings are best on Fridays, at about 80%, and have 50% to 63% in the patch week. Two thirds of all late trips have a standby that is merely stale.

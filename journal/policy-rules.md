@@ -24,7 +24,7 @@ so weekends and shifts are learnt without a calendar or a time zone. Until there
 
 A link that is too small cannot keep every standby fresh. If it kept them all equally stale, every user would be late. So it first serves the desktops that are cheapest to finish.
 A desktop's cost is the bytes that its standby lacks, plus those that it will change before it leaves, divided by the probability that it goes to that site.
-It is also divided by how soon the desktop may leave: the chance of each of the next days, counting for 1/e with each day until then.
+It is also divided by how soon the desktop may leave: the chance of each of the next days, counting for 1/e with each day until then. [who-is-coming](who-is-coming.md) has that rule.
 
 On a crowded link, the users who are late are therefore those who change the most. So that the same ones do not lose every day, each of the first five late trips in a row from one site takes about a tenth off a desktop's cost.
 That lets users who cost about the same take turns. A much dearer one gets its turn after five to nine late trips, chosen at random so that not all have theirs on one day. Each late trip then divides its cost by four, until it is on time again.
