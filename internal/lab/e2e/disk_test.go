@@ -53,7 +53,10 @@ func TestADiskThatWasOpenBeforeItsGuestRanIsNeverWrittenAfter(t *testing.T) {
 func TestDiskServeLeavesNothingWhenItsTerminalIsClosed(t *testing.T) {
 	w := onLoopback(t)
 	w.idle("alice")
-	folder, user := t.TempDir(), w.on("north/1")
+	folder, err := os.MkdirTemp("", "run") //nolint:usetesting // a test's own folder has a name too long for a socket's path
+	require.NoError(t, err)
+	defer os.RemoveAll(folder)
+	user := w.on("north/1")
 	cmd := user.command(w.soon(), "disk", "serve", "alice")
 	cmd.Env = append(cmd.Env, "XDG_RUNTIME_DIR="+folder)
 	stdout, err := cmd.StdoutPipe()
