@@ -40,6 +40,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [day-simulator](day-simulator.md) | The simulator by which the policy was chosen, and where it misled |
 | [forecast](forecast.md) | Forecasting tomorrow's rush |
 | [rush-report](rush-report.md) | Explaining why a move was late, and which link was to blame |
+| [who-is-coming](who-is-coming.md) | Who is coming, and who has waited |
 
 ## The freeze
 
@@ -217,14 +218,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | Entry | Subject |
 |---|---|
 | [abandoned-connections-pile-up](bugs/abandoned-connections-pile-up.md) | Connections that their clients had given up waited for ever |
+| [accents-dropped](bugs/accents-dropped.md) | A viewer that sends only characters lost its accented letters |
 | [accept-error-ends-connect](bugs/accept-error-ends-connect.md) | One failure to accept ended `connect` |
 | [accept-error-ends-daemon](bugs/accept-error-ends-daemon.md) | One failure to accept ended `disk serve`, a daemon or a guest |
 | [ailing-replica-left-out](bugs/ailing-replica-left-out.md) | A move went onto two replicas, though the third needed only a moment |
 | [alarm-advises-useless-recover](bugs/alarm-advises-useless-recover.md) | An alarm advised a recovery that could not help |
+| [alarm-claims-a-reboot](bugs/alarm-claims-a-reboot.md) | An alarm said that a desktop with wrong memory had been rebooted, when it had not |
 | [assign-misses-token](bugs/assign-misses-token.md) | `desktop assign` misses a token whose site is silent |
 | [audit-blames-new-host](bugs/audit-blames-new-host.md) | The audit failed on a fault that met a desktop's new host |
 | [audit-late-looks](bugs/audit-late-looks.md) | The audit took a standby for a second owner, and a late look for a freeze |
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
+| [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
@@ -255,6 +259,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [console-misleads-about-orders](bugs/console-misleads-about-orders.md) | The console misled about moves, drains and forecasts |
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
+| [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
@@ -289,6 +294,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
+| [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
@@ -451,6 +457,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [reset-port-reuse-refused](bugs/reset-port-reuse-refused.md) | A guest's connection was refused if it reused a port that it had just reset |
 | [resignation-outlasts-fault](bugs/resignation-outlasts-fault.md) | A desktop rebooted just as its host's disk recovered |
 | [rest-before-restore-is-noticed](bugs/rest-before-restore-is-noticed.md) | The simulation came to rest before a restore had been noticed |
+| [restart-inverts-case](bugs/restart-inverts-case.md) | After a guest restarted itself, letters came in the wrong case |
 | [restart-on-slow-disk-stalls](bugs/restart-on-slow-disk-stalls.md) | A restart on one slow disk stalled writes for five syncs |
 | [restart-says-copy-went-back](bugs/restart-says-copy-went-back.md) | A plain restart was reported as a copy that had gone back |
 | [restart-waits-for-torn-tail](bugs/restart-waits-for-torn-tail.md) | A daemon's restart on a slow disk stalled a desktop in a cutover, or with a torn tail |
@@ -478,10 +485,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [rush-blames-wrong-link](bugs/rush-blames-wrong-link.md) | The report blamed a wide link for a thin one |
 | [seal-by-root-hash](bugs/seal-by-root-hash.md) | A replica could seal a disk that it was about to change |
 | [second-restore-replaces-checkpoint](bugs/second-restore-replaces-checkpoint.md) | A second restore from one backup replaced a later checkpoint |
+| [shared-disk-slows-under-boots](bugs/shared-disk-slows-under-boots.md) | A write can wait over 500 ms when a shared disk turns slow under a crowd of boots |
 | [shared-eio-downs-site](bugs/shared-eio-downs-site.md) | I/O errors that passed set sound copies aside |
 | [shared-full-reboots](bugs/shared-full-reboots.md) | Three disks that filled at once rebooted desktops |
 | [shared-hang-reboots](bugs/shared-hang-reboots.md) | A hang of all disks rebooted the desktops whose disk returned last |
 | [shared-run-dir-kills-desktops](bugs/shared-run-dir-kills-desktops.md) | A second daemon killed the first one's desktops |
+| [shelving-removes-mark](bugs/shelving-removes-mark.md) | Setting a checkpoint aside made a later restart of the daemon reboot the desktop |
 | [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
 | [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
 | [silence-told-late](bugs/silence-told-late.md) | `connect` said nothing for half a minute when the network was down |
@@ -515,10 +524,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [status-sticks-to-cut-off-node](bugs/status-sticks-to-cut-off-node.md) | `status`, `events` and `move list` stayed with a node that had no quorum |
 | [stop-cuts-power-in-upgrade](bugs/stop-cuts-power-in-upgrade.md) | desktop stop cut the power at a host of 5ede9da |
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
+| [stray-older-than-lineage](bugs/stray-older-than-lineage.md) | A backup that a restore had undone cost writes, if the lineage did not reach back to it |
 | [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
 | [sweep-ends-replacement-token](bugs/sweep-ends-replacement-token.md) | A sweep revoked the replacement token of a desktop that had changed site |
 | [sweep-forgets-token-age](bugs/sweep-forgets-token-age.md) | A sweep revokes a replacement token whose age nobody can tell it |
+| [tcp-firewall-stops-moves](bugs/tcp-firewall-stops-moves.md) | A firewall that dropped only TCP between one node and another site stopped its moves |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
 | [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | Nothing said that a user who had lost their only desktop needs a new token |
