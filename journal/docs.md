@@ -69,7 +69,7 @@ A review of bd0bd81 found that the changelog retold bugs, that three pages on fa
 | CHANGELOG.md, released sections | 5,000 | 1,355 | 1,500 | The lists of fixes went to [earlier-releases](earlier-releases.md). Every step and breaking change stayed |
 | data-folders, lost-site, sick-nodes | 5,802 | 5,620 | 3,000 | Each begins with a table from what an operator sees to what to do |
 | cli.md | 2,943 | 1,928 | 1,200 | The tables of commands became an index by task |
-| README.md | 1,103 | 781 | 600 | The list of pages became one table by reader |
+| README.md | 1,103 | 757 | 600 | The list of pages became one table by reader |
 
 The counts are those of `wc -w`, which also counts the bars of tables.
 
