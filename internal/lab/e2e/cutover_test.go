@@ -76,7 +76,7 @@ var detours = []detour{
 
 func TestAFaultAtEveryStepOfACutover(t *testing.T) {
 	t.Parallel()
-	// A node that is cut off again and again has its alarm held for longer each time, in the end for nearly all our patience.
+	// A node that is cut off again and again has its alarm held for longer each time, in the end for nearly as long as a test waits.
 	const stepsPerCluster = 8
 	for _, fault := range nodeFaults() {
 		for _, way := range detours {
