@@ -174,6 +174,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [final-check](final-check.md) | The last audit of this release, four excuses that were too wide, and what it does not reach |
 | [promises-at-cf2d4c0](promises-at-cf2d4c0.md) | The list against which the promises are checked |
 | [promise-check](promise-check.md) | What those checks found |
+| [promises-in-version-4](promises-in-version-4.md) | The list as it now stands, and how each row was reached |
+| [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
 
@@ -314,6 +316,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
+| [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours gets no detour |
 | [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |

@@ -8,12 +8,15 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -140,4 +143,22 @@ func TestAFirewallThatDropsOnlyTCPBetweenSitesIsGoneRound(t *testing.T) {
 	move(leaves, south)
 	move(arrives, cluster.Node("west/1"))
 	require.Zero(t, leaves.reboots()+arrives.reboots())
+}
+
+// Each dial fails at once, as under a rule of the machine's own, where the firewalls above let it hang.
+func TestARuleThatForbidsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	leader := w.leaderOf(north)
+	other := w.others(leader)[0]
+	for from, to := range map[cluster.Node]cluster.Node{leader: other, other: leader} {
+		address := netip.MustParseAddrPort(w.nodes[to].APIListen).Addr().String()
+		require.NoError(t, w.links().Do(from, exec.Command("ip", "rule", "add", "to", address, "ipproto", "tcp", "prohibit").Run))
+	}
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "dial "+string(other)+".*permission denied|the way to a node has changed", w.log(leader))
+	})
+	time.Sleep(5 * time.Second) // over twice what a dial that hangs needs
+	openbug.Shows(t, "forbidden-tcp-gets-no-detour", func(t openbug.T) {
+		require.Regexp(t, "the way to a node has changed.*to="+string(other), w.log(leader))
+	})
 }
