@@ -6,7 +6,7 @@ It used the outside checker of [the last check](promise-check.md), and `tools/au
 | Build | Runs | Moves that arrived | Faults | Acknowledged writes | Lost writes or second owners |
 |---|---|---|---|---|---|
 | ceb4326 to 318f6c0, six with half the nodes on bd0bd81 | 45 | 6,817 | 1,080 | 630,581 | None |
-| c8d4805, with the last fixes, two with half on bd0bd81 | 11 | 2,760 | 349 | 244,457 | None |
+| c8d4805, with the last fixes, two with half on bd0bd81 | 14 | 3,823 | 448 | 328,959 | None |
 
 `TestSeeds` passed 4,000 seeds from 4600000 at ceb4326, and 20,000 from 4700000 at c8d4805.
 
@@ -42,6 +42,7 @@ These had eight cores of their own. The machine's other 24 were at a load of 60 
 | The audit, with two releases | ceb4326 | 724 freezes, 69 ms at the median and 277 ms at most |
 | The audit, with a virtual machine | 60db7be | 698 freezes, 77 and 320 ms |
 | The audit, with both | c8d4805 | 663 freezes, 77 and 337 ms. It failed, as is told below |
+| The audit, with a virtual machine | c8d4805 | 467 freezes, 68 and 243 ms |
 | One fault in each cutover at 80 ms of round trip, cuts included, also with a node down | a3bd25d, 41c861e | 63 faults. No stop that spared the host was over 255 ms |
 | A dead host, with `failover_after` of 30 s | 41c861e | Booted after 32.3 s at most |
 
