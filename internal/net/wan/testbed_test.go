@@ -132,10 +132,14 @@ func (n *testNode) next() delivery { return await(n.bed.tb, n.inbox) }
 func (n *testNode) capture() []byte {
 	buffer := make([]byte, 1<<16)
 	require.NoError(n.bed.tb, n.socket.SetReadDeadline(time.Now().Add(patience)))
-	size, err := n.socket.Read(buffer)
-	require.NoError(n.bed.tb, err)
-	require.NoError(n.bed.tb, n.socket.SetReadDeadline(time.Time{}))
-	return buffer[:size]
+	for {
+		size, err := n.socket.Read(buffer)
+		require.NoError(n.bed.tb, err)
+		if kind(buffer[1]) != kindKnock { // the first use of a way sends one, before or after what it is used for
+			require.NoError(n.bed.tb, n.socket.SetReadDeadline(time.Time{}))
+			return buffer[:size]
+		}
+	}
 }
 
 // inject sends a node a packet from its own socket.
