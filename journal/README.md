@@ -316,7 +316,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
 | [export-revives-erased-layer](bugs/export-revives-erased-layer.md) | An export brought an erased desktop's disk back |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
-| [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours gets no detour |
+| [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours got no detour |
 | [forecast-ignores-cores](bugs/forecast-ignores-cores.md) | The forecast said 100% for sites that were short of cores |
 | [forecast-shown-stale](bugs/forecast-shown-stale.md) | The console showed an old forecast as live |
 | [foreign-ledger-takes-site](bugs/foreign-ledger-takes-site.md) | Another site's backup on one node took the site over |

@@ -12,7 +12,7 @@ It used the outside checker of [the last check](promise-check.md), and `tools/au
 
 ## What it found
 
-- [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md), which is open and costs a desktop its memory. The fix for firewalls had been tested with packets that vanish, and the checker's rule makes a dial fail at once.
+- [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md), which cost a desktop its memory, and was fixed after these runs. The fix for firewalls had been tested with packets that vanish, and the checker's rule makes a dial fail at once.
 - A restart of its daemon ended [a hung desktop's alarm](bugs/hung-desktop-looks-well.md), and the manual did not say that it is then rebooted. Both are mended.
 - The manual did not say that detours need upgraded nodes. A run of cuts with half the nodes on bd0bd81 showed that, and was ended early.
 

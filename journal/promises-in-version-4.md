@@ -17,7 +17,7 @@ The last column says how [the check](promise-check-in-version-4.md) reached each
 | P96 | After `user remove` or `token revoke`, the user's tokens open no desktop, also none that is made later. | | `users`, `restore` |
 | P97 | A checkpoint with writes that a restore has undone is set aside, and is never replaced, evicted or dropped for a deletion. | | `restore`, for replacing |
 | P98 | A node that is put back to a history which a restore has undone follows its site. Twins that nothing tells apart are both stopped. | | Simulation only |
-| P99 | A site takes moves and lets desktops leave, with no reboot, while one node has no path to the WAN or to a neighbour, in one direction or both. | The nodes concerned are upgraded. **Broken** by [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md). | `partial`, `link`, `cutover`, storm |
+| P99 | A site takes moves and lets desktops leave, with no reboot, while one node has no path to the WAN or to a neighbour, in one direction or both. | The nodes concerned are upgraded. Broken by [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md), since fixed. | `partial`, `link`, `cutover`, storm |
 | P100 | Such a cut raises an alarm, which ends with it. | As P99. | `partial` |
 | P101 | A site takes moves while it repairs a node, and the dry run agrees. | | `repair` |
 | P102 | A desktop whose process hangs is `held` after about 7 s, with a reason and an alarm, and keeps its memory. | If its daemon restarts, it has `failover_after` to answer. | `held` |

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/check"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -154,11 +152,10 @@ func TestARuleThatForbidsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
 		address := netip.MustParseAddrPort(w.nodes[to].APIListen).Addr().String()
 		require.NoError(t, w.links().Do(from, exec.Command("ip", "rule", "add", "to", address, "ipproto", "tcp", "prohibit").Run))
 	}
+	d := w.boot("alice", light())
 	w.eventually(func(c *assert.CollectT) {
-		assert.Regexp(c, "dial "+string(other)+".*permission denied|the way to a node has changed", w.log(leader))
+		assert.Regexp(c, "the way to a node has changed.*to="+string(other), w.log(leader))
 	})
-	time.Sleep(5 * time.Second) // over twice what a dial that hangs needs
-	openbug.Shows(t, "forbidden-tcp-gets-no-detour", func(t openbug.T) {
-		require.Regexp(t, "the way to a node has changed.*to="+string(other), w.log(leader))
-	})
+	move(d, south)
+	require.Zero(t, d.reboots())
 }

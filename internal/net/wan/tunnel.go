@@ -58,6 +58,7 @@ func (t *Transport) reach(ctx context.Context, p *peer, at port, redial time.Dur
 		stuck := time.AfterFunc(stuckAfter, func() { p.way.dialFailed(leg, began) })
 		conn, err := t.reachBy(ctx, p, leg, at, redial)
 		if stuck.Stop(); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			p.way.dialAnswered(leg)
 			return conn, err
 		}
 		p.way.dialFailed(leg, began)

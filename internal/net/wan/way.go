@@ -38,11 +38,14 @@ type leg struct {
 	via *peer // nil for the direct way
 	ctx context.Context
 	end context.CancelFunc
+
+	// When the first and the last of its latest dials began, if those have all failed. The way's lock guards them.
+	firstFailed, lastFailed time.Time
 }
 
 func newLeg(via *peer) *leg {
 	ctx, end := context.WithCancel(context.Background())
-	return &leg{via, ctx, end}
+	return &leg{via: via, ctx: ctx, end: end}
 }
 
 func newWay(t *Transport, p *peer) *way {
@@ -148,6 +151,9 @@ const (
 
 	// stuckAfter is when a dial counts as failed, although its caller still waits.
 	stuckAfter = 2 * time.Second
+
+	// Failed dials that begin within seriesGap of each other count as one, since a firewall may fail each at once.
+	seriesGap = 2 * time.Second
 )
 
 // answeredBetween reports whether a direct knock has been. It needs the lock.
@@ -155,15 +161,26 @@ func (w *way) answeredBetween(from, to time.Time) bool {
 	return slices.ContainsFunc(w.answeredAt, func(at time.Time) bool { return at.After(from) && at.Before(to) })
 }
 
+// dialAnswered ends a series of failed dials.
+func (w *way) dialAnswered(by *leg) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	by.firstFailed, by.lastFailed = time.Time{}, time.Time{}
+}
+
 // dialFailed follows a dial that has had no answer since it began.
 // A firewall between sites is at one end, so if it stops a detour too, a third node of the other site is beside it.
 func (w *way) dialFailed(by *leg, began time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if began.Sub(by.lastFailed) > seriesGap {
+		by.firstFailed = began
+	}
+	by.lastFailed = began
 	switch {
 	case by != w.leg:
 		return
-	case by.via == nil && !w.udpOnly && w.answeredBetween(began, time.Now().Add(-refutedAfter)):
+	case by.via == nil && !w.udpOnly && w.answeredBetween(by.firstFailed, time.Now().Add(-refutedAfter)):
 		w.udpOnly = w.t.spawn(w.redial)
 	case by.via != nil && w.udpOnly && w.p.Node.Site() != w.t.self.Site() && time.Since(began) >= refutedAfter:
 		w.shunned = by.via.Node.Site()
