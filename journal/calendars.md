@@ -50,3 +50,9 @@ With moving ahead only first visits are left as jobs. A trip home that a cut sto
 
 I expected the bound without moving ahead to be clearly lower. It is the same to two places, 99.6% to 99.7%: for one who knows who is coming, and sends each page once, the month fits the link.
 So the bound rules out no goal for the share on time, and says little about how near a real policy can come. A tighter one would have to charge for not knowing, and for bytes that are written too late to be sent in the night.
+
+## A first try on real processes
+
+a2ef884 played month-day.toml once, with seed 1, on an idle machine of 32 cores. My limit of 860 s was too short and ended it, so there is no report, no score and no check of the promises.
+Its 219 desktops had booted after 57 s, and had their standbys after 170 s. The calendar then ran through its 24 hours. At 19:21 on day 1, which is 21 minutes past its end, 25 desktops were still on their way.
+It had used 7,900 s of CPU, and its cores had waited 169 s in all for their host. Cleaning up had not ended 15 s after the interrupt, when it was killed. Allow 20 minutes.

@@ -68,12 +68,63 @@ bd0bd81 and a3eb7ff took turns on the idle machine, with no added logging and un
 | On time | | 99.2% each |
 | Regulars' p99, s | | **4.07**, 2.59, **3.92**, of which two miss the goal |
 
-So the aim of no violation was missed, by [one wait](bugs/shared-disk-slows-under-boots.md). I did not look into the regulars' p99, and have no figure of bd0bd81's to hold it against.
+So that commit missed the aim of no violation, by [one wait](bugs/shared-disk-slows-under-boots.md). I did not look into the regulars' p99, and have no figure of bd0bd81's to hold it against.
 
 northlake.toml, with seed 1, met every goal with no violation. All had booted after 101 s, the longest wait for a disk was 426 ms, and the machine had at most 8,100 threads. All 3,000 moves arrived, with a p99 of 1.3 s.
 The lab's own probe once waited 796 ms for the disk, so there is little to spare. bd0bd81 reached the limit of threads and broke off, after 2,775 violations.
 
 Not measured: 90 sites with 15,000 desktops, a power cut of a full site, and a crowd of erasures.
+
+## More slack: one writing desktop a node, and fewer after slow writes
+
+**The cause.** "One young boot a node" did not mean one writing desktop a node. A build that logged every admission, write and sync played the set-up on a busy machine.
+The 15 nodes admitted 24 desktops in the first second. My reading is that each let a second in while its first one's writes were still quick. Later, up to nine came in within one second, and 14 to 24 wrote in each.
+That number changed only the waits: desktops wrote about 500 MiB a second, whether 9 or 24 of them did.
+
+**The rule.** A boot waits for quick bursts to end too. Slow ones earn the node eight times as much rest, up to 5 s, and it sits out for a random part of that. The chance keeps nodes from coming back together.
+
+The model in `boots_test.go` has 15 nodes, four desktops each, and a disk that falls from 500 MiB a second to a third. Each cell is the worst of 20 runs.
+
+| Longest wait, ms, if the disk is slow | After 5 s | After 8 s | After 11 s | Always | Set-up in the second case, s |
+|---|---|---|---|---|---|
+| Before | 792 | 648 | 456 | 720 | 31 |
+| Waiting for quick bursts, alone | 672 | 648 | 360 | 720 | 31 |
+| **That, and a rest of up to 5 s** | 360 | 360 | 360 | 528 | 35 |
+| That, with up to 10 s | 360 | 360 | 360 | 436 | 48 |
+
+The longer rest helps only on the slowest disks, and leaves the others idle. On the busy machine, with one run each, the longest wait fell from 544 to 385 ms, and the writes took 16 s both times.
+It costs up to 2 s a boot on a node where some desktop's quick bursts never end. Reboots after a fault do not wait.
+
+Two other ways were not tried. A cap in the daemon on one desktop's bytes in flight only moves the wait into its socket, where the guest counts it all the same. A stand-in with fewer bytes in flight would be an easier test, and no better product.
+
+**The result.** a2ef884 ran on an idle machine of 32 cores, under the same limit of threads. The seeds were new and chosen beforehand, and each ran once. The code before it did not play these seeds.
+
+| rush-hour.toml | 7104 | 7105 | 7106 |
+|---|---|---|---|
+| Violations | 0 | 0 | 0 |
+| Longest wait for a disk in the whole run, ms | 310 | 243 | 395 |
+| The lab's own longest sync, ms | 113 | 151 | 169 |
+| At least 58 of 60 had booted, s into the run (printed every 5 s) | 26 | 21 | 31 |
+| On time, % | 99.2 | 100 | 98.3 |
+| Regulars' p50, s | 0.46 | 0.70 | 0.77 |
+| Regulars' p99, s | 2.16 | 2.32 | **9.71**, against a goal of 3.75 |
+| Slowest move, s | 36.2 | 22.8 | 42.8 |
+| Freeze p99, and longest, ms | 144, 161 | 140, 178 | 144, 173 |
+
+Every other goal was met. I did not trace the p99 of 9.71 s, which is the worst of the six runs on this page. The disk was also kinder than in the run that failed, where a sync took 302 ms, though fewer writers may be why.
+[The first boots of all nodes](bugs/shared-disk-slows-under-boots.md) still come at once.
+
+**northlake.toml did worse.** a2ef884 played it once, with seed 1, on another such machine. It ran to its end, and all 3,000 moves arrived, with a p99 of 1.2 s. Every goal was met but that of no violation.
+
+| northlake.toml, one run each | a3eb7ff | a2ef884 |
+|---|---|---|
+| Violations | 0 | **703** |
+| Longest wait for a disk, ms | 426 | **2,655** |
+| The lab's own longest sync, ms | 796 | 1,704 |
+| All booted after, s | 101 | 144, which is 162 into the run |
+
+I read only the first three violations. They were waits for a disk, and by their times came during the boots. The machine's cores waited 512 s in all for its host, against 2 to 23 s in the three runs above.
+The new rule only ever delays a boot, so I suspect the machine. But the two commits did not take turns on one, and other changes lie between them, so none of those causes is ruled out. That comparison is the next thing to do.
 
 ## What the profiles show for the data path
 

@@ -40,7 +40,7 @@ The table gives the lowest rates. If a latency reaches five times its limit, eac
 | Measuring the size of waiting moves | About 30 start each second, one at a time. |
 | Copying standbys to their heirs | About 6 start each second, one at a time. Each first waits up to 2 minutes for the node to be less busy. |
 | Repairing replicas, and compacting them | Four batches of each run at a time, with breaks of at most 1 s. If a desktop writes faster than its replica is compacted, its writes wait for that work. |
-| Creates and boots | One create at a time, and one boot in 10 s. [crowd-of-creates](crowd-of-creates.md) has the rules. |
+| Creates and boots | One create at a time, and one boot in 10 to 15 s. [crowd-of-creates](crowd-of-creates.md) has the rules. |
 | Clients' calls | They start one at a time, a few milliseconds apart. `status` and the other calls that need no quorum do not wait. |
 | What desktops send to their users | The node allows 256 KiB/s for each core, shared equally among the desktops that are streaming. Screens skip frames, and typing is not held back. Only a lack of CPU has this effect. |
 

@@ -7,7 +7,13 @@
 **Cause,** as far as that shows it. Each node [admits one boot at a time](../crowd-of-creates.md), but 15 nodes share the lab's disk, and that disk's rate falls to a third without warning.
 Desktops that already run then each wait for all the others' bytes. Nothing takes a boot back.
 
-**What might fix it.** A node could boot only while syncs are far quicker than they must be, which slows boots on every disk that is a little slow. It could hold a young desktop still while writes are late.
-Or a desktop's writes could cost the disk less. None has been tried.
+**What has been done.** Nodes also ran more than one such desktop each. They now [wait for bursts to end, and sit out after slow ones](../crowd-of-creates.md#more-slack-one-writing-desktop-a-node-and-fewer-after-slow-writes).
+Three new seeds then had no violation, with longest waits of 310, 243 and 395 ms. `TestNodesThatShareADiskDoNotPileBootsUpWhenItTurnsSlow` holds that, and had a wait of 792 ms without it.
+
+**What is left.** Every idle node boots its first desktop at once, so a disk that takes over 33 ms for 4 MiB makes 15 of them wait over 500 ms. On a disk that slow, boots also outlast the nodes' patience.
+The test below has 36 ms. Its longest wait fell from 1,620 to 1,080 ms.
+One run of northlake.toml since then had 703 violations, on a disk that took up to 1.7 s to sync a block. It has not been traced.
+
+**What might fix it.** First boots could be spread by chance too, which would delay every lone boot. Nodes could be told that they share a disk. Or a desktop's writes could cost the disk less. None has been tried.
 
 **Test.** `TestACrowdOfBootsOnASharedDiskThatTurnsSlow` in `internal/base/pace`, which models it.
