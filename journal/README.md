@@ -198,6 +198,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [calendars-on-real-nodes](calendars-on-real-nodes.md) | Playing a calendar on real nodes |
 | [calendars](calendars.md) | Calendars |
 | [month-simulator](month-simulator.md) | Simulating a month |
+| [quick-ci](quick-ci.md) | A quick CI |
 
 ## Older names
 
