@@ -32,6 +32,7 @@ func brisk(t *testing.T) *world {
 func noise(size int) []byte {
 	content := make([]byte, diskBytes)
 	_, _ = rand.Read(content[:size]) // never fails
+	clear(content[:64])              // or one in a few thousand begins as another kind of file does, and is doubted
 	return content
 }
 
