@@ -27,17 +27,23 @@ func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest)
 
 // inspect reads the layers themselves, so it makes no difference which release has imported them.
 func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
-	defer s.Depot.Hold(layers...)()
 	head := make([]byte, choice.HeadBytes)
-	if disk, err := s.Depot.Open(layers); err == nil && disk.Read(0, head) == nil {
-		return choice.Inspect(head), nil
+	err := s.readImage(ctx, layers, func(disk choice.Disk) error { return disk.Read(0, head) })
+	return choice.Inspect(head), err
+}
+
+// readImage calls read, and once more if the layers had to be fetched or mended.
+func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(choice.Disk) error) error {
+	defer s.Depot.Hold(layers...)()
+	if disk, err := s.Depot.Open(layers); err == nil && read(disk) == nil {
+		return nil
 	}
-	disk, err := s.Depot.Image(ctx, layers) // which fetches or mends them
+	disk, err := s.Depot.Image(ctx, layers)
 	if err == nil {
-		err = disk.Read(0, head)
+		err = read(disk)
 	}
 	if err != nil {
-		return choice.Content{}, passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+		return passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
 	}
-	return choice.Inspect(head), nil
+	return nil
 }

@@ -26,6 +26,7 @@ type Staffing struct {
 }
 
 // Run is what keeps Epoch from running. Only a Resident that is not Stopped is Crowded, and Overlap is no later than Highest.
+// One that is RollingBack is Stopped, and has no Attempt.
 type Run struct {
 	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
 	Overhead int64 `cbor:",omitempty"`
@@ -41,6 +42,8 @@ type Run struct {
 	Outage Stall
 
 	Holdup Holdup `cbor:",omitzero"`
+
+	Rollback Rollback `cbor:",omitzero"`
 }
 
 // Integrity is whether the disk has every acknowledged write, and an operator's leave to do without some.
@@ -94,6 +97,12 @@ type Remains struct {
 	Worth  float64
 	Valued time.Time
 
+	// DiskOnly means that the standby is kept for its checkpoint, and has no memory.
+	DiskOnly bool `cbor:",omitempty"`
+
+	// Offsite is set only for a Resident.
+	Offsite Offsite `cbor:",omitzero"`
+
 	// Recovery waits for the name's registrar. It is replaced, never changed.
 	Recovery *Recovery `cbor:",omitempty"`
 }
@@ -104,6 +113,12 @@ type Authenticity struct {
 	// Until that is ruled out it is Held: no other site is told of it or sent it, so that nothing done to it can harm the real one.
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
+
+	// Bound are the sites to which it was moving as it came to be Held. It is held until those have answered, whatever the witnesses say. The slice is replaced, never changed.
+	Bound []cluster.Site `cbor:",omitempty"`
+
+	// Unwitnessed is the Count of the serial for which its pending move, or the news of its grant or its erasure, waits.
+	Unwitnessed uint64 `cbor:",omitempty"`
 
 	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
 	UserUnproven cluster.Epoch `cbor:",omitempty"`

@@ -87,6 +87,8 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		if local {
 			a.soundingCame(from.Node, msg)
 		}
+	case Evicted:
+		a.evictedCame(from.Node.Site(), msg)
 	case Read:
 		a.read(from.Node, msg)
 	case Reading:
@@ -95,6 +97,7 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.mismatches.receive(msg)
 		a.orderRunner.receive(from.Node, msg)
 		a.folders.Receive(from.Node, msg)
+		a.shelf.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)
 		a.directory.Receive(from.Node, msg)
 	}

@@ -20,7 +20,7 @@ func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
 		}
 		return current
 	}})
-	var unneeded map[page.Hash]time.Time
+	var unneeded map[page.Hash]*disuse
 	now := time.Now()
 	survives := func(wait time.Duration) bool {
 		now = now.Add(wait)

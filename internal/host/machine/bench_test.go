@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,16 +11,28 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 )
 
+// The memory is a quarter holes.
 func BenchmarkAudit(b *testing.B) {
-	const size = 256 << 20
+	const size = 512 << 20
 	region, err := memory.Create(size)
 	require.NoError(b, err)
 	defer region.Close()
-	require.NoError(b, region.Write(0, bytes.Repeat(bytes.Repeat([]byte{1}, page.Size), page.Count(size))))
+	content := bytes.Repeat([]byte{1}, page.Size)
+	for n := range page.Number(region.Pages()) {
+		if rand.N(4) > 0 {
+			require.NoError(b, region.Write(n, content))
+		}
+	}
 	m := &Machine{Guest: &puppet{region: region}}
-	b.SetBytes(size)
-	for b.Loop() {
-		_, err := m.Audit()
-		require.NoError(b, err)
+	for _, name := range []string{"unknown", "fingerprinted"} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(size)
+			tree := m.likely()
+			for b.Loop() {
+				tree, err = m.Audit()
+				require.NoError(b, err)
+			}
+			m.publish(tree)
+		})
 	}
 }

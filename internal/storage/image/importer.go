@@ -1,15 +1,12 @@
 package image
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
@@ -32,11 +29,7 @@ type Importer struct {
 	next    int64  // the least offset that Write accepts
 	filling *batch // may be nil
 
-	// Batches are hashed at once and stored in turn: each waits for the one before.
-	workers errgroup.Group
-	stored  chan struct{} // closed once the last batch has had its turn
-	failed  context.Context
-	fail    context.CancelCauseFunc
+	relay *relay // hashes batches at once, and stores them in turn
 
 	// These belong to the batch whose turn it is.
 	writer  *layer.Writer
@@ -47,7 +40,7 @@ type Importer struct {
 type batch struct {
 	count   int
 	numbers [batchBlocks]page.Number
-	hashes  [batchBlocks]page.Hash
+	hashes  []page.Hash
 	data    [batchBlocks * page.Size]byte
 }
 
@@ -76,10 +69,7 @@ func (l *Library) Import(size int64, parent []page.Hash) (*Importer, error) {
 		return nil, err
 	}
 	m.writer = layer.NewWriter(&steadyWriter{file: m.file, room: l.room}, pages, top)
-	m.workers.SetLimit(min(runtime.GOMAXPROCS(0), 8) + 1)
-	m.failed, m.fail = context.WithCancelCause(context.Background())
-	m.stored = make(chan struct{})
-	close(m.stored)
+	m.relay = newRelay(min(runtime.GOMAXPROCS(0), 8) + 1)
 	return m, nil
 }
 
@@ -102,7 +92,7 @@ func (m *Importer) Write(offset int64, data []byte) error {
 		m.add(page.Number(m.next/page.Size), block)
 		m.next += page.Size
 	}
-	return context.Cause(m.failed)
+	return m.relay.err()
 }
 
 func (m *Importer) add(n page.Number, content []byte) {
@@ -123,21 +113,15 @@ func (m *Importer) add(n page.Number, content []byte) {
 }
 
 func (m *Importer) flush() {
-	b, turn, stored := m.filling, m.stored, make(chan struct{})
-	m.filling, m.stored = nil, stored
-	m.workers.Go(func() error {
+	b := m.filling
+	m.filling = nil
+	_ = m.relay.add(func(turn func() error) error { // Write or Commit reports it
 		defer batches.Put(b)
-		defer close(stored)
-		for i := range b.count {
-			b.hashes[i] = page.Sum(page.At(b.data[:], i))
+		b.hashes = page.SumAll(b.data[:b.count*page.Size])
+		if err := turn(); err != nil {
+			return err
 		}
-		<-turn
-		if m.failed.Err() == nil {
-			if err := m.store(b); err != nil {
-				m.fail(err)
-			}
-		}
-		return context.Cause(m.failed)
+		return m.store(b)
 	})
 }
 
@@ -188,7 +172,7 @@ func (m *Importer) Commit() ([]page.Hash, error) {
 	if m.filling != nil {
 		m.flush()
 	}
-	if err := m.workers.Wait(); err != nil {
+	if err := m.relay.finish(); err != nil {
 		return nil, err
 	}
 	if err := m.zeroUpTo(layer.End); err != nil {
@@ -213,8 +197,8 @@ func (m *Importer) Abort() {
 	if m.file == nil {
 		return
 	}
-	m.fail(errImportOver)
-	_ = m.workers.Wait()
+	m.relay.fail(errImportOver)
+	_ = m.relay.finish()
 	m.file.Close()
 	_ = os.Remove(m.file.Name()) // or else the next OpenLibrary does
 	m.file, m.writer = nil, nil
