@@ -27,11 +27,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [standby-quota](standby-quota.md) | How much disk standbys may take, and which go first |
 | [ready](ready.md) | What `desktop ready` may believe about a standby |
 | [true-size](true-size.md) | What grows with a desktop of 8 GiB |
-| [former-pages](former-pages.md) | Matching against what the standby had |
-| [published-layers](published-layers.md) | Sending a patch once |
-| [recoding](recoding.md) | Recoding gzip |
-| [full-desktop](full-desktop.md) | What a full desktop costs |
-| [heap-coder](heap-coder.md) | A coder for heaps |
 
 ## Sharing the uplink
 
@@ -46,17 +41,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [forecast](forecast.md) | Forecasting tomorrow's rush |
 | [rush-report](rush-report.md) | Explaining why a move was late, and which link was to blame |
 | [who-is-coming](who-is-coming.md) | Who is coming, and who has waited |
-| [moving-ahead-in-nodes](moving-ahead-in-nodes.md) | Moving ahead on real nodes |
-| [moving-ahead](moving-ahead.md) | Moving ahead |
-| [scattered-writes](scattered-writes.md) | Scattered writes, over days |
-| [slow-flows](slow-flows.md) | Finding a link's rate when every flow is slow |
-| [swamped-links](swamped-links.md) | A link that cannot catch up |
-| [full-evenings](full-evenings.md) | Evenings on a full link |
-| [off-site-schedule](off-site-schedule.md) | When an off-site copy gets the link |
-| [real-month-day](real-month-day.md) | The whole of month-day.toml on real nodes |
-| [regulars-tail](regulars-tail.md) | The regulars' slowest moves |
-| [month-misses](month-misses.md) | The month's last misses |
-| [days-with-copies](days-with-copies.md) | Real days, with off-site copies and snapshots |
 
 ## The freeze
 
@@ -68,7 +52,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 | [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
-| [hush](hush.md) | Short freezes beside fast moves |
 
 ## Ownership and the control plane
 
@@ -87,7 +70,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [outbox](outbox.md) | One outbox |
 | [pinned-replay](pinned-replay.md) | Keeping old ledgers' replay fixed |
 | [vouching](vouching.md) | Confirming a lease without one's own clock |
-| [witnesses](witnesses.md) | Witnesses: a power cut need not wait for every site |
 
 ## Failures and overload
 
@@ -120,9 +102,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
-| [off-site-copies](off-site-copies.md) | A copy of every disk at another site |
-| [snapshots](snapshots.md) | Yesterday's disk |
-| [snapshots-closing](snapshots-closing.md) | What was left open of snapshots and off-site copies |
 
 ## Storage
 
@@ -134,14 +113,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [image-upkeep](image-upkeep.md) | Rolling out, scrubbing and collecting layers |
 | [nbd](nbd.md) | What an NBD request costs, and broken connections |
 | [disk-path](disk-path.md) | The disk's speed against qemu-nbd |
-| [fast-links](fast-links.md) | Bytes in flight on a fast link |
-| [fingerprints](fingerprints.md) | Hashing each page once |
-| [leftovers](leftovers.md) | Keeping the memory that a desktop leaves |
-| [resting-cost](resting-cost.md) | What daemons spend on memory that has not changed |
-| [fast-path-account](fast-path-account.md) | Where a fast move's core-seconds go |
-| [heirs-copy](heirs-copy.md) | Draining from the heir's copy |
-| [idle-daemons](idle-daemons.md) | What a daemon spends on waking up |
-| [last-profile](last-profile.md) | The last profile of the data's path |
 
 ## Guests
 
@@ -156,9 +127,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [services](services.md) | Its key-value store and notes, and the demo |
 | [notes-page](notes-page.md) | Why the notes page stopped merging texts |
 | [viewer-input](viewer-input.md) | What a viewer's keys and pointer become |
-| [guest-flows](guest-flows.md) | A guest's own flows through a move |
-| [firmware](firmware.md) | UEFI, a TPM, and a processor for each desktop |
-| [kvm](kvm.md) | KVM, on machines that cannot run it |
 
 ## Users
 
@@ -170,11 +138,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [user-tokens](user-tokens.md) | Tokens that can be revoked without a global quorum |
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
 | [user-records](user-records.md) | A record of each user |
-| [screen](screen.md) | A screen that is good to work in |
-| [signed-calls](signed-calls.md) | A credential that never reaches a node |
-| [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
-| [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
-| [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
 
 ## Operating a cluster
 
@@ -191,9 +154,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [defaults](defaults.md) | Defaults that could do harm |
 | [first-use](first-use.md) | What went wrong for a newcomer who followed the manual |
 | [docs](docs.md) | What a newcomer misread in the manual, and how it was rewritten |
-| [rebalancing](rebalancing.md) | Keeping a site level |
-| [fleet](fleet.md) | A hundred sites, with one always down |
-| [first-desktop](first-desktop.md) | From nothing to a desktop in a browser |
 
 ## Checking the promises
 
@@ -218,10 +178,6 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
-| [promise-check-of-the-data-path](promise-check-of-the-data-path.md) | The check of the promises after the new data path |
-| [trying-version-4](trying-version-4.md) | Trying version 4's features from the manual |
-| [promise-check-of-snapshots](promise-check-of-snapshots.md) | The check of the promises after snapshots and off-site copies |
-| [final-promise-check](final-promise-check.md) | The last check of the promises |
 
 ## The lab
 
@@ -277,13 +233,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [backup-in-cutover-runs-twice](bugs/backup-in-cutover-runs-twice.md) | A site that was restored to the middle of an arrival ran the desktop twice |
 | [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
-| [bookings-dropped-for-a-silent-site](bugs/bookings-dropped-for-a-silent-site.md) | A silent site's bookings were dropped |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [brief-eio-reboots-desktop](bugs/brief-eio-reboots-desktop.md) | Six seconds of I/O errors at the host rebooted its desktop |
 | [broken-move-retried-without-limit](bugs/broken-move-retried-without-limit.md) | A move that always broke was retried for ever |
 | [bulk-create-unusable-site](bugs/bulk-create-unusable-site.md) | A sheet was half carried out, and reported as refused |
 | [busy-vm-stopped-by-move](bugs/busy-vm-stopped-by-move.md) | A move kept stopping a virtual machine whose disk was busy |
-| [call-signed-for-a-witness](bugs/call-signed-for-a-witness.md) | A call was signed for each node that its client only asked about another |
 | [catching-up-node-refuses-moves](bugs/catching-up-node-refuses-moves.md) | A site took moves while a node was down, and refused them while it repaired |
 | [census-awaits-former-voter](bugs/census-awaits-former-voter.md) | A site waited for a node that no longer voted |
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
@@ -293,7 +247,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
 | [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
 | [closed-viewers-fill-desktop](bugs/closed-viewers-fill-desktop.md) | Clients that had left in good order filled a desktop |
-| [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md) | A guest that had just moved dropped ten keys |
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
@@ -313,7 +266,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [create-crowd-crashes-daemons](bugs/create-crowd-crashes-daemons.md) | A crowd of creates used up the machine's threads |
 | [create-sticks-to-cut-off-node](bugs/create-sticks-to-cut-off-node.md) | `desktop create` kept asking a node that had no quorum |
 | [cut-off-signer-says-revoked](bugs/cut-off-signer-says-revoked.md) | A signer that was cut off said "revoked" of a credential that still worked |
-| [cut-off-site-issues-keys](bugs/cut-off-site-issues-keys.md) | In mid-upgrade, a site that was cut off issued tokens that other sites refuse |
 | [cut-off-site-keeps-standbys](bugs/cut-off-site-keeps-standbys.md) | A cut-off site stopped its own writes to keep a cache |
 | [cut-upload-looks-complete](bugs/cut-upload-looks-complete.md) | An upload that was cut off looked complete in the guest |
 | [cutover-in-doubt](bugs/cutover-in-doubt.md) | A cutover in doubt pauses its desktop without limit |
@@ -343,11 +295,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
-| [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
-| [early-certificate-shuts-page](bugs/early-certificate-shuts-page.md) | A certificate that was not valid yet replaced the page's good one |
 | [emptied-folder-takes-keys](bugs/emptied-folder-takes-keys.md) | Emptying a data folder could delete the node's keys |
 | [emptied-run-dir-hangs-disks](bugs/emptied-run-dir-hangs-disks.md) | Desktops hung on their disks after run_dir was emptied |
 | [emptied-run-dir-leaks-guests](bugs/emptied-run-dir-leaks-guests.md) | Guests kept their memory for ever after run_dir was emptied |
@@ -394,20 +344,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [held-move-forecasts-arrival](bugs/held-move-forecasts-arrival.md) | A move that could not send said that it should arrive in 0 ms |
 | [hiccup-holds-moves](bugs/hiccup-holds-moves.md) | A daemon with a short stop every few seconds held moves for good |
 | [history-loses-events](bugs/history-loses-events.md) | The history could lose an expulsion, a new credential or an opened disk |
-| [home-never-expected](bugs/home-never-expected.md) | A desktop that had never left work was not expected home |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
 | [hung-desktop-looks-well](bugs/hung-desktop-looks-well.md) | A desktop whose process had hung was shown as running |
 | [hung-host-disk](bugs/hung-host-disk.md) | A disk that hung held its desktops' writes for ever |
 | [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
-| [idle-flows-test-race](bugs/idle-flows-test-race.md) | `TestAFlowThroughAThirdSiteTakesItsTurnThere` failed now and then |
 | [idle-move-keeps-stale-round-trip](bugs/idle-move-keeps-stale-round-trip.md) | An idle desktop's move was refused for a round trip that the link no longer had |
 | [idle-stop-ends-disk-serve](bugs/idle-stop-ends-disk-serve.md) | A stop that did nothing ended `disk serve` later |
 | [invitation-outlives-revocation](bugs/invitation-outlives-revocation.md) | A revoked admin could still add a node |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
 | [killed-host-reboot-too-short](bugs/killed-host-reboot-too-short.md) | An outage of 15 s was recorded as a reboot of 41 ms |
-| [lab-clock-shortens-freezes](bugs/lab-clock-shortens-freezes.md) | A driven run could pass a freeze of 555 ms |
 | [lagging-node-builds-old-image](bugs/lagging-node-builds-old-image.md) | A node that lagged built a desktop on a replaced image |
 | [lagging-node-denies-desktop](bugs/lagging-node-denies-desktop.md) | A node that lagged said that a new desktop did not exist |
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
@@ -425,14 +372,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [later-checkpoint-not-set-aside](bugs/later-checkpoint-not-set-aside.md) | A later checkpoint was dropped or replaced after a restore |
 | [layer-wait-blocks-moves](bugs/layer-wait-blocks-moves.md) | Moves that waited for a layer blocked their node |
 | [leader-off-wan-stops-moves](bugs/leader-off-wan-stops-moves.md) | One node off the WAN, or two that lose each other, closed a site to moves |
-| [ledger-keeps-last-sender](bugs/ledger-keeps-last-sender.md) | A node kept the sender of its last move in memory |
 | [left-input-outlives-token](bugs/left-input-outlives-token.md) | The input of a client that has left can outlive its token |
 | [linked-qemu-never-boots](bugs/linked-qemu-never-boots.md) | A QEMU that was a link to another prefix never started |
 | [list-lags-behind-order](bugs/list-lags-behind-order.md) | A list showed an image that had just been removed |
 | [list-misses-moving-desktop](bugs/list-misses-moving-desktop.md) | `desktop list` left out a moving desktop |
 | [lookups-use-up-flows](bugs/lookups-use-up-flows.md) | DNS queries used up a guest's outward connections |
 | [lost-answer-import-refused](bugs/lost-answer-import-refused.md) | After one lost answer, `desktop import` reported as refused what it had done |
-| [lost-desktop-ends-connect](bugs/lost-desktop-ends-connect.md) | An operator's `connect` ended while its desktop was lost |
 | [lost-ledger-sweeps-replicas](bugs/lost-ledger-sweeps-replicas.md) | A site that lost only its ledgers deleted its replicas |
 | [lost-mark-fills-standby](bugs/lost-mark-fills-standby.md) | A standby set every checkpoint aside once its desktop had lost its mark |
 | [lost-old-node-blocks-set](bugs/lost-old-node-blocks-set.md) | An older node that was declared lost still blocked `desktop set` |
@@ -440,14 +385,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [marks-go-back-too](bugs/marks-go-back-too.md) | A node that was put back together with its marks could lose writes |
 | [mid-upgrade-backup-runs-twice](bugs/mid-upgrade-backup-runs-twice.md) | Backups from the middle of an upgrade left twins |
 | [missed-write-says-match](bugs/missed-write-says-match.md) | A move whose tracker had missed a write still said that its checksums matched |
-| [mistyped-year-books-half-a-sheet](bugs/mistyped-year-books-half-a-sheet.md) | A mistyped year booked half a sheet |
 | [mounted-device-imported](bugs/mounted-device-imported.md) | An import took a block device that was mounted and being written |
 | [move-adds-to-round-trip](bugs/move-adds-to-round-trip.md) | A move added over 500 ms to a user's round trip on busy cores |
-| [move-hides-operators-visit](bugs/move-hides-operators-visit.md) | A user was not told of an operator's brief visit to a moving desktop |
 | [move-loses-mouse-clicks](bugs/move-loses-mouse-clicks.md) | A move lost mouse clicks |
 | [move-overtaken-within-epoch](bugs/move-overtaken-within-epoch.md) | A move waited on "overtaken by a later change" |
-| [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move reset a guest's outward connections |
-| [move-spins-without-witnesses](bugs/move-spins-without-witnesses.md) | A move ran endless rounds while it lacked witnesses |
+| [move-resets-outward-connections](bugs/move-resets-outward-connections.md) | A move resets a guest's outward connections |
 | [namesake-deletes-resident](bugs/namesake-deletes-resident.md) | `site recover` deleted a disk because another desktop had its name |
 | [new-site-misses-loss](bugs/new-site-misses-loss.md) | A new site never heard of an earlier loss |
 | [newcomer-drops-left-input](bugs/newcomer-drops-left-input.md) | A newcomer to a full desktop cost a client that had left its input |
@@ -465,14 +407,12 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [notes-doubled-in-composition](bugs/notes-doubled-in-composition.md) | An input method's draft stayed in the notes |
 | [notes-lost-after-recovery](bugs/notes-lost-after-recovery.md) | A recovered desktop replaced the last copy of its notes |
 | [odd-file-in-aside-breaks-status](bugs/odd-file-in-aside-breaks-status.md) | A file in `aside` whose name was not UTF-8 broke `status` |
-| [off-site-copies-make-trips-late](bugs/off-site-copies-make-trips-late.md) | Off-site copies made trips late on a full link |
 | [old-admins-cannot-sign](bugs/old-admins-cannot-sign.md) | Admins of an upgraded cluster could not sign the loss of a site |
 | [old-finding-refuses-token](bugs/old-finding-refuses-token.md) | A host that lagged refused a token because it had once found it unknown |
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
 | [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended. It went with protocol 2 |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
-| [one-guest-stops-snapshots](bugs/one-guest-stops-snapshots.md) | One guest could stop all its node's snapshots |
 | [one-sided-site-loss](bugs/one-sided-site-loss.md) | A site was lost for one site and alive for the others |
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [orphan-nobody-can-decide](bugs/orphan-nobody-can-decide.md) | An alarm named lost desktops that were running |
@@ -480,13 +420,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [outlived-ledger-disowns-desktops](bugs/outlived-ledger-disowns-desktops.md) | A forced ledger that later gave way had disowned live desktops |
 | [outward-port-reuse-hangs](bugs/outward-port-reuse-hangs.md) | A guest's connections hung after about 1,200 short ones to one server |
 | [outward-reset-looks-complete](bugs/outward-reset-looks-complete.md) | A server's reset reached the guest as a clean end of data |
-| [page-keeps-alt-down](bugs/page-keeps-alt-down.md) | After Alt+Space, the desktop held Alt for good |
 | [pair-slow-host-long-freeze](bugs/pair-slow-host-long-freeze.md) | A slow disk at the new host froze a cutover onto a pair |
 | [passphrase-file-keeps-bom](bugs/passphrase-file-keeps-bom.md) | A byte order mark became part of the key's passphrase |
 | [pause-returns-early](bugs/pause-returns-early.md) | The lab's pause returned before it had taken effect |
 | [piled-stalls-recorded-as-one](bugs/piled-stalls-recorded-as-one.md) | Stalls that piled up were recorded as one |
 | [pointer-never-lines-up](bugs/pointer-never-lines-up.md) | The guest's pointer was hundreds of pixels from the user's |
-| [poll-waits-for-old-release](bugs/poll-waits-for-old-release.md) | During an upgrade of nine or more sites, a node's first question to an old site took 4 s |
 | [port-dial-times-out](bugs/port-dial-times-out.md) | A connection to a guest's port was reset after 127 s of an outage |
 | [port-stalls-after-outage](bugs/port-stalls-after-outage.md) | Connections to a guest's port stood still long after an outage |
 | [porter-never-gets-pushed-layer](bugs/porter-never-gets-pushed-layer.md) | A site's first node never got a large pushed layer |
@@ -501,7 +439,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [qemu-reads-keys](bugs/qemu-reads-keys.md) | QEMU could read the node's keys |
 | [queued-move-refused](bugs/queued-move-refused.md) | Moves that shared a link were refused as not converging |
 | [ready-ignores-third-replica](bugs/ready-ignores-third-replica.md) | `desktop ready` and the dry run promised a move that would wait |
-| [rebalance-ends-in-silence](bugs/rebalance-ends-in-silence.md) | A rebalance that had done nothing reported success |
 | [reboot-awaits-absent-voter](bugs/reboot-awaits-absent-voter.md) | One voter reboots while another is down, and the site stops |
 | [reboot-length-is-rough](bugs/reboot-length-is-rough.md) | A reboot's length can be 2 s too short |
 | [reboot-length-too-short](bugs/reboot-length-too-short.md) | A reboot's length left out the time without a quorum |
@@ -514,12 +451,10 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [refused-create-in-history](bugs/refused-create-in-history.md) | The history showed a creation that had been refused |
 | [refused-import-keeps-disk](bugs/refused-import-keeps-disk.md) | A refused `desktop import` left the user's disk on every node |
 | [refused-recovery-never-ends](bugs/refused-recovery-never-ends.md) | A refused recovery closed a site to that desktop |
-| [refused-rollback-takes-effect](bugs/refused-rollback-takes-effect.md) | A rollback that was said to be refused took effect |
 | [reload-drops-last-copy](bugs/reload-drops-last-copy.md) | A tab could give up the last copy of notes that a recovery had lost |
 | [removal-skips-rebooting-node](bugs/removal-skips-rebooting-node.md) | A removal that waited for a disk went ahead once its node rebooted |
 | [removal-spends-failover-room](bugs/removal-spends-failover-room.md) | `node remove` spent the memory that a site keeps for a failover |
 | [removal-vacates-last-standby](bugs/removal-vacates-last-standby.md) | `node remove` erased a standby from all three nodes |
-| [removed-mark-never-returns](bugs/removed-mark-never-returns.md) | A mark that was removed under an open replica never came back |
 | [removed-voter-blames-network](bugs/removed-voter-blames-network.md) | A restored site that waited for a removed voter blamed the network |
 | [renamed-nodes-sweep-replicas](bugs/renamed-nodes-sweep-replicas.md) | Machines that joined under new names deleted their replicas |
 | [repeated-restore-overtakes](bugs/repeated-restore-overtakes.md) | A repeated restore changed the desktop's revision |
@@ -541,7 +476,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [restored-non-voter-never-joins](bugs/restored-non-voter-never-joins.md) | A restored non-voter with the latest backup never joined |
 | [restored-site-forgets-standbys](bugs/restored-site-forgets-standbys.md) | A ledger that had gone back forgot the standbys made since |
 | [restored-site-runs-stale-desktops](bugs/restored-site-runs-stale-desktops.md) | A site that was restored from a backup ran desktops that had left |
-| [reused-name-hides-snapshots](bugs/reused-name-hides-snapshots.md) | A new desktop hid the snapshots of a lost one of its name |
 | [reused-socket-loses-lookup](bugs/reused-socket-loses-lookup.md) | A DNS query was lost if its socket was reused as its flow ended |
 | [review-trusts-older-sites](bugs/review-trusts-older-sites.md) | Sites of the last release answered a review in part |
 | [revocation-recorded-twice](bugs/revocation-recorded-twice.md) | `events` showed one `token revoke` twice at each site |
@@ -549,7 +483,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-user-types-on](bugs/revoked-user-types-on.md) | A revoked user's keys went on reaching the guest |
 | [rolling-restart-freezes-move](bugs/rolling-restart-freezes-move.md) | Restarting daemons in turn froze a moving desktop for 2 s |
-| [rot-repaired-in-silence](bugs/rot-repaired-in-silence.md) | A layer that had rotted could be repaired with no word in the log |
 | [rot-taken-for-torn](bugs/rot-taken-for-torn.md) | Synced records that rot after a power cut were dropped as torn |
 | [rotten-block-holds-all-writes](bugs/rotten-block-holds-all-writes.md) | One rotten block held up the writes to all others |
 | [rounds-never-refused](bugs/rounds-never-refused.md) | A desktop that wrote its disk faster than the link was never refused |
@@ -563,7 +496,6 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [shared-run-dir-kills-desktops](bugs/shared-run-dir-kills-desktops.md) | A second daemon killed the first one's desktops |
 | [shelving-removes-mark](bugs/shelving-removes-mark.md) | Setting a checkpoint aside made a later restart of the daemon reboot the desktop |
 | [shrunk-standby-downs-site](bugs/shrunk-standby-downs-site.md) | A standby of a larger disk put its whole site out of use |
-| [sign-in-needs-old-proxy](bugs/sign-in-needs-old-proxy.md) | A sign-in could not be renewed once the laptop had left its proxy |
 | [signer-readdress-never-spreads](bugs/signer-readdress-never-spreads.md) | A signer's own new address reached nobody |
 | [silence-told-late](bugs/silence-told-late.md) | `connect` said nothing for half a minute when the network was down |
 | [silent-move-never-fails](bugs/silent-move-never-fails.md) | A move whose destination had no quorum never failed |
@@ -579,20 +511,16 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
 | [slow-exit-looks-like-crash](bugs/slow-exit-looks-like-crash.md) | A power-off during a move could be taken for a crash |
 | [slow-gateways-test-race](bugs/slow-gateways-test-race.md) | `TestAClientStaysWhenEveryGatewayIsSlow` failed now and then |
-| [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A guest that was slow for a fifth of a second lost what was typed |
 | [slow-link-never-exports](bugs/slow-link-never-exports.md) | An export over a slow link never finished |
 | [slow-port-drain-starves](bugs/slow-port-drain-starves.md) | One desktop that could not converge held up the drain of a slow port |
 | [slow-port-never-drained](bugs/slow-port-never-drained.md) | Desktops were never moved off a slow port |
 | [slow-reader-taken-for-outage](bugs/slow-reader-taken-for-outage.md) | A node that was slow to read lost the messages that waited for it |
 | [slow-receiver-does-not-answer](bugs/slow-receiver-does-not-answer.md) | On crowded cores, a virtual machine's move said that a node which was up "does not answer" |
-| [slow-site-taken-for-empty](bugs/slow-site-taken-for-empty.md) | A slow site was taken for an empty one |
 | [slow-supervisor-orphaned](bugs/slow-supervisor-orphaned.md) | A slow guest was rebooted, ran twice, and outlived its erasure |
-| [slow-syncs-delay-move-beside-repair](bugs/slow-syncs-delay-move-beside-repair.md) | A move took four attempts while a node was repaired and the others' disks were often slow |
 | [slow-warm-up-long-freeze](bugs/slow-warm-up-long-freeze.md) | An emulated guest that is slow to get going has a freeze of over 500 ms |
 | [spent-reserve-reboots](bugs/spent-reserve-reboots.md) | A ledger that had spent its reserve rebooted its node's desktops |
 | [spill-exceeds-limit](bugs/spill-exceeds-limit.md) | Spills took twenty times what was counted |
 | [stale-node-takes-site](bugs/stale-node-takes-site.md) | A recovery on a long-absent node replaced a healthy site's ledger |
-| [stalled-host-overstates-freeze](bugs/stalled-host-overstates-freeze.md) | A move's reported freeze can be too long by a stall of its new host |
 | [stalled-save-blocks-moves](bugs/stalled-save-blocks-moves.md) | One ill-timed pause left a guest that could never move |
 | [standby-lacks-private-layer](bugs/standby-lacks-private-layer.md) | A standby had three checkpoints and one copy of its layer |
 | [start-refused-in-empty-site](bugs/start-refused-in-empty-site.md) | A start was refused as "full" while a node of the site was empty |
@@ -615,9 +543,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [two-replica-freeze](bugs/two-replica-freeze.md) | One fault in a cutover onto two replicas froze a desktop without limit |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |
 | [unix-upload-hangs](bugs/unix-upload-hangs.md) | An upload through a unix socket hung if its client had a small send buffer |
-| [unlimited-restarts](bugs/unlimited-restarts.md) | A user's restarts had no limit |
 | [unreadable-sector](bugs/unreadable-sector.md) | A bad sector was an I/O error for the desktop |
-| [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |
 | [upgrade-erases-real-desktop](bugs/upgrade-erases-real-desktop.md) | An upgrade erased the real desktop if its twin had been erased |
 | [upgrade-surrenders-real-desktop](bugs/upgrade-surrenders-real-desktop.md) | An upgrade gave up the real desktop for a restored twin |
 | [user-revocation-by-clock](bugs/user-revocation-by-clock.md) | Revoking all of a user's tokens compared two clocks |
@@ -629,6 +555,5 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [REA
 | [waiting-move-said-not-to-converge](bugs/waiting-move-said-not-to-converge.md) | A move that only waited for its destination was refused as not converging |
 | [wake-asks-once](bugs/wake-asks-once.md) | A connection that came during a shutdown never started the guest |
 | [wiped-source-keeps-checkpoint](bugs/wiped-source-keeps-checkpoint.md) | A source whose replica was wiped offered an empty disk as a checkpoint |
-| [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses change while it is off waits for every site |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |

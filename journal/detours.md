@@ -30,28 +30,8 @@ Bytes a second on an uplink for each of eight idle standbys, by `TestUnchangedSt
 I had guessed that a knock a second was too small to matter. Hearing a peer shows only the way in. But if the way out is cut, that peer hears nothing, and its knocks through a third node tell this one to look too.
 Inside a site every way in use is tried four times a second, since a detour must be there before the leader takes a node for down at 1.2 s.
 
-## Through a third site
-
-Two sites that had lost each other left a user without their desktop until the path healed, although both reached every other site. Third sites had been left out because a relay there spends an uplink that no scheduler has granted.
-
-| Option | Verdict |
-|---|---|
-| The client tries a gateway at a third site, and the desktop makes two moves | Two freezes and a first visit, and nothing else between the two sites is mended |
-| The third node meters what it relays, as it does guests' traffic | That ranks with users, so a stranger's copying ahead would go before the site's own moves |
-| **The transport tries third sites last, and the flow also asks that site's scheduler, for both directions** | Chosen. `policy.Passage` is a second claim with the same need, so the scheduler has no new rule |
-
-A third site is tried only after a second in which no nearer way has answered, one in each round of knocks. That adds a third to the knocks for a site that is dead. Pairs of nodes begin at different sites, which spreads a cut's load.
-At 100 Mbit/s, on a machine at a load of 85, a connected user worked again 3.8 s after the cut, and their small desktop came in 2.2 s. That is one run.
-The choice ignores how fast or busy the third site's link is, and the simulator of days still has a cut wait.
-
 ## What was left out
 
 - **Two third nodes**, for a node off the WAN at each end. An answer would then take another way than its knock, and a way that works in one direction only could be chosen. I thought that asking for another keeper after 15 s covered it, and a tester showed a host that could not hear the far scheduler. So a grant also goes back through the receiver once its flow's demands have come that way for 500 ms.
+- **Third sites.** A relay there would spend an uplink that no scheduler has granted.
 - **Faults that spare small UDP packets**, such as a wrong MTU. Rule X6 covers those between replicas, and a move goes onto a pair.
-
-## How long a detour takes to find
-
-A detour is found within 1 s inside a site, 2 s between sites, and about 3 s through a third site. A transfer that was under way resumes after 6 s, and a fault that drops only TCP takes up to about 8 s longer to notice.
-The direct path is used again once it has answered for 2 s.
-
-There is no detour for a node of bd0bd81, a fault that drops only large packets, or two nodes of different sites that have both lost their WAN. A move between those two goes to another node after 15 s, unless it names its node.

@@ -297,581 +297,3 @@ On the machine that gave it 16.5%, the next two runs were of 495cd3d and e58fb9a
 
 eda56c4 took turns with 5ede9da on a quiet large machine, in the few commits for which the lab did not pace its set-up. Both had 99.2%, 98.3% and 100% on time with seeds 1 to 3.
 eda56c4 had 24 violations with seed 1, and 5ede9da had 5 with seed 2. Those that I read were waits for a disk, of up to 2.1 s, in the first minute of the run. With seed 2, regulars' p99 was 6.9 s against 3.5.
-
-## The figures on scale at 2d975de8
-
-### What grows with sites
-
-| The median idle daemon, with no desktops | 10 sites | 40 | 100 |
-|---|---|---|---|
-| CPU, ms a second | 10.1 | 10.3 | 10.3 |
-| RAM, MiB | 12.9 | 13.1 | 14.5 |
-| Its site's WAN bytes a second, both ways | 467 | 608 | 654 |
-
-The traffic levels off. It is one digest of the roster every 2 s from each node, and a check of the path if that goes to a node which has not been heard lately.
-These are single runs on a busy machine, of the scenario that `experiments/fleet/idle.sh SITES 0` prints, summed up by `usage.py` there.
-
-### A hundred sites
-
-[fleet.toml](../scenarios/fleet.toml) has 100 sites, 320 nodes and 50,000 desktops of 1 or 2 MiB, of which 8,000 move in four minutes. One site is silent throughout. At the peak another loses power for 15 s, and a node with 284 desktops dies. No operator acts.
-It was [driven](../docs/scenarios.md#a-cluster-of-your-own) on 17 virtual machines with 125 cores, where up to 24 nodes shared 8 cores and one disk. Round trips were 20 to 80 ms, with up to 0.6% loss. Links' rates were not capped, and the machines' hosts at times took a third of their cores.
-
-| The second of two runs | Result | Goal |
-|---|---|---|
-| Creating all at once, and erasing all at once | 86 s, 54 s | |
-| Arrived | All 8,000 | 99.9% |
-| Move, p50 and p99 | 0.8 and 2.9 s. The first run's p99 was **5.6** s | 5 s |
-| After the power is back: all 455 desktops run, and those asked away have left | 5.4 s, 8.1 s | 10 s, 15 s |
-| Lost writes, or two owners | None | None |
-| Freezes over 500 ms | **2**, of 609 and 900 ms | None |
-| Waits for a disk over 500 ms | **1,276**, of up to 1.6 s | None |
-| An ordinary daemon in the rush | 60 to 90 ms of CPU a second, and 150 to 170 MiB | |
-
-Of those waits, 932 came in the lab's last reading of every disk, and 195 just after a fault, while hundreds of desktops rebooted. So did the longer freeze. [The journal](fleet.md) has the rest, and the method.
-
-| Seconds, in four tries through the busiest site, with one site | Cut off, in the rush | Cut off, after it | Paused | Refusing |
-|---|---|---|---|---|
-| `status` | 0.4 to 0.7 | 0.5 to 0.8 | 0.4 | 0.5 to 0.7 |
-| `desktop list` | **1.1 to 1.4** | **1.4 to 2.2** | **1.4 to 2.2** | **1.2 to 1.8** |
-| A search in the console | 0.7 to **1.2** | 0.9 to **1.5** | 0.7 to **1.3** | 0.8 to **1.3** |
-| `rush report` | 0.4 to 0.6 | 0.6 to 0.9 | 0.6 to 0.8 | 0.6 to 0.8 |
-| The console's first page has news of every site | 0.5 to 0.8 | 0.5 to 0.8 | 0.5 to 0.8 | 0.5 to 0.8 |
-
-The goal for each is a second. After the rush, the desktops' first off-site copies were being made.
-
-On one machine, `experiments/fleet/ninety.toml` creates 15,000 desktops at once on 90 sites. One run took 133 s on 18 cores, against a goal of 150 s on 32. It was interrupted before its promises were checked. A third of it took 48 s on 6 cores, with no violation.
-
-### Two hundred sites, simulated
-
-```sh
-go run ./experiments/scale -sites 10,200 -nodes 3 -rush 20s   # 50 minutes, and 10 GiB with GOMEMLIMIT=8GiB
-```
-
-This runs the product's own ledgers, replication and cutovers in a deterministic simulation, which checks the promises throughout. Each site has 500 desktops. Sites are 80 ms apart, and lose 0.3% of datagrams.
-An eighth of the desktops commute, 70% of them to a tenth of the sites, the **popular** ones. Then comes a bad day with the faults above, whose rush is played in 30 s. `failover_after` is 30 s.
-
-| Seed 1 | 10 sites | 200 |
-|---|---|---|
-| Desktops | 5,000 | 100,000 |
-| Records in a ledger: ordinary site, popular | 1,442, 2,002 | 1,536, 2,361 |
-| A node's heap, MiB | 5.8, 12.2 | 6.0, 14.8 |
-| Its messages and timers a second, when idle | 97, 99 | 98, 100 |
-| WAN bytes of control for one move | 45,812 | 47,615 |
-| Round trips to find a desktop, p99, also with a popular site cut off | 1.5 | 1.5 |
-| The bad day's moves, which all arrived | 546 | 12,423 |
-| Their p99 and longest, s | 27.1, 33.4 | 0.6, 32.7 |
-| After the power is back: all run, and those asked away have left, s | 2.9, 3.5 | 2.9, 3.4 |
-
-Desktops' processes and the bulk transfer are models, and the desktops make no disk requests. Copying ahead, the link's scheduler, the API and the transport are left out.
-`go test -tags long ./internal/lab/sim` compares 10 small sites with 20 in the same way.
-
-## The page on performance at 2d975de8, with each run's commit
-
-The **large** machine is a virtual one with 32 cores, and the **small** ones have 8 slower EPYC cores. All share their hosts with other guests. Seeds were chosen beforehand, and misses are in **bold**.
-But for those of the first two sections, no figure on this page was taken after cf2d4c0, and one that names no commit is of that one or shortly before. [The journal](costs-of-the-fixes.md) compares writes and freezes since. "The last release" here is commit 5ede9da. [The journal](earlier-figures.md) has the figures of earlier builds.
-
-`capacity.toml` has not been measured at its full size.
-The sections on users' connections and the disk are from before the last release.
-
-### A whole site, simulated
-
-These figures come from [the simulator](../docs/simulator.md), which runs the nodes' own policy and assumes that they have cores to spare.
-It plays five days of `whole-rush.toml` at true size, and the fifth counts. That is 525 commuters on one uplink of 100 Mbit/s, of whom 5% are on a first visit.
-
-![The share of moves on time, against the number of commuters](../docs/load.svg)
-
-`experiments/sweep/load.py` draws this. The bound is the most that any order of sending could reach if it knew the day beforehand. The last release's curve is its policy in the same simulator, at commit c5e881e.
-Each cell below is of commit d8f6248, and is the median of seeds 1 to 3, with the worst in brackets.
-
-| Load | On time, % | Goal | Bound | Regulars' median wait |
-|---|---|---|---|---|
-| As assumed | 98.7 (98.7) | 98.6 | 99.0 | 7 s |
-| Commuters × 1.25 | 96.4 (96.3) | 96 | 98 | 14 s |
-| × 1.5 | 93.1 (93.0) | 92 | 94 | 17 s |
-| × 2 | 81.0 (80.8) | 80 | 86 | 10 minutes |
-| Churn × 2 | 86.6 (86.0) | 86 | 90 | 98 s |
-| A quarter of the churn recurs | 95.7 (95.7) | 94 | 98.6 | 47 s |
-| 0.7 wrong hints for each move | 98.7 (98.7) | 98 | 99.0 | 7 s |
-| Waiting users' screens take 1,000 kbit/s | 98.4 (98.3) | 98 | 99 | 7 s |
-| The same, with commuters × 1.25 | 93.0 (91.3) | 92 | 98 | 14 s |
-
-The policy was chosen on other seeds, but [its last two changes](late-moves.md#screens) answered misses on these.
-
-Under bd0bd81's policy, over eleven days with seed 1 and at 1.25 times the commuters, no regular is late on the same trip for the whole first working week, and every day has at least 96.1% on time.
-At 1.5 times, 44 heavy users are late on the same trip for the first seven days, and each has had a turn by the eleventh. The days with those turns have 90.8% to 92.4%.
-
-### A month, simulated
-
-These are the [calendars](../docs/calendars.md) that have goals, from `lab simulate FILE --seed N`. Figures in bold miss theirs.
-
-| On time, % | Seeds 7001 to 7005 | Goal | [Bound](../docs/simulator.md#the-bound) |
-|---|---|---|---|
-| month.toml | 98.0, 98.1, 97.7, 97.3, 97.9 | 97 | 99.5 to 99.6 |
-| Its worst rush with no failure | 95.4, 94.2, **90.7**, **90.9**, 92.7 | 92 | |
-| Its worst with one | 89.0, 92.6, 91.1, 88.7, 89.0 | 85 | |
-| Its unluckiest regular | 78, 78, **73**, **74**, 75 | 75 | |
-| Its regulars' p99.9 wait, in minutes | **111, 122, 128, 142, 127** | 45 | |
-| With `--no-moving-ahead` | 94.1, 94.4, **93.8**, **93.6**, 94.2 | 94 | 99.5 to 99.6 |
-| month-day.toml | 88.5, 91.5, 89.9, **86.7**, 89.5 | 88 | 95.4, 98.1, 96.5, 95.1, 96.6 |
-| Its regulars' p99 wait, in minutes | **147, 112, 132, 197, 151** | 45 | |
-| metro-month.toml, on seed 1 and without off-site copies or acknowledgements | 99.35 | 97 | 99.64 |
-| Its trips whose desktop never came | **467**, in a month that cuts one suburb off for three days | 0 | 365 |
-
-These seeds are kind to month-day.toml: 32 others have a mean of 86.9%.
-Of month.toml's 18,500 trips, about 160 are late as first visits, 215 with a stale or rebooted standby and 35 in an outage. Nearly all of the 215 are evenings on which the office's way out is full.
-Every desktop arrives. With moving ahead off, about 870 never do.
-
-Off-site copies cost month.toml 0.2 to 0.3 points. Behind its full link, 95% of them are at most 106 minutes old, and the oldest about seven hours.
-
-month.toml takes **209 s** of one EPYC core to simulate, against a goal of 120 s. metro-month.toml had **not ended after 850 s** on 32 cores that it shared with nine other runs, against a goal of 900 s.
-Its steps of 500 ms raised an earlier policy's share by 0.2 to 0.3 points.
-
-The journal says [what each rule gains and costs](moving-ahead.md), [what was tried for the evenings](full-evenings.md), and [how the simulator was made fast](month-simulator.md).
-
-### A day, on real processes
-
-The four day files are a quarter of that site, at a 64th of its desktops' size and 128 times its speed. So a move is on time within 7 s, and one machine runs 15 nodes and up to 164 desktops.
-
-Each run is of commit 427c629, on a small machine of its own. None had a violation, and the longest freeze was 262 ms.
-
-| On time, % | Seeds 1, 2, 3 | Simulated | Goal | Bound |
-|---|---|---|---|---|
-| day.toml | 97.7, 97.7, 97.7 | 97.7 | 97.2 | 98.5 |
-| day-crowded.toml | 93.6, 93.6, 93.3 | 93.9 | 92 | 95.8 |
-| day-churned.toml | 80.9, 80.5, 82.1 | 82.4 | 77 | 86.4 |
-| day-lifelike.toml | **85.9**, 96.6, 96.6 | 95.8 | 95 | |
-
-The run that missed lost its moves in the evening, when its freezes were also a fifth longer than usual. That suggests a machine that had slowed, but it was not traced.
-
-The last release ran day-crowded.toml on the same three machines, with the same seeds, just before the runs above. It had **37.6%, 52.1% and 51.2%** on time, with 2,557, 73 and 51 violations.
-
-Two variants of day-crowded.toml, to which nothing was tuned, each ran once with seed 5 and had no violation.
-
-| Variant | On time, % | Simulated |
-|---|---|---|
-| Twice the round trip (80 ms), and five times the loss (1%) | 92.4 | 93.0 |
-| A fifth more commuters, which is 1.5 times the assumed load | **79.6** | 89.3 |
-
-With seed 1 on eight shared cores, 9fa0cd40 had **82.0%** for the second of those, and 89.1% simulated. Its link was full throughout, partly with off-site copies, which the simulation of phases leaves out.
-day-churned.toml now misses its goal of 77%, probably for that reason: d6a09788 had **75.6%** with seed 1 on ten shared cores, and no violation.
-The results fall quickly with less CPU. [The journal](rush-cost.md) says what the cores are spent on.
-
-month-day.toml misses its goal of 88% on real processes. Each seed ran once, on a shared machine, with a tmpfs and [a pool of blocks](../experiments/pool/README.md) in place of over 100 GB of disk. None had a violation. [The journal](real-month-day.md) traces the gaps.
-
-| Seed | Commit | Cores, and the machine's load | On time, % | Simulated |
-|---|---|---|---|---|
-| 1 | 7bebcf16, which has no off-site copies | 12, about 90 | **82.9** | 85.7 |
-| 2 | 5b52d4a2 | 12, and 200 in the morning rush | **77.7** | 87.3 |
-| 3 | d6a09788 | 18, about 55 | **83.9** | 86.9 |
-
-### The rush hour
-
-`rush-hour.toml` has 60 commuters, and needs about 24 GB of memory and 35 GB of disk. The last release and commit 427c629 took turns on a large machine that ran nothing else. Each cell has seeds 1, 2 and 3.
-
-| | 427c629 | The last release | Goal |
-|---|---|---|---|
-| On time | 99.2%, 98.3%, 100% | The same | 98% |
-| Regulars' moves, p50 | 0.59, 0.76, 0.73 s | 0.48, 0.73, 0.62 s | 1 s |
-| Regulars' moves, p99 | 2.8, **5.9**, 2.7 s | 1.6, **5.1**, 2.0 s | 3.75 s |
-| Slowest move | 29.3, 49.9, 25.8 s | 30.2, **51.9**, 26.8 s | 50 s |
-| Freeze, p99 | 144, 141, 140 ms | 161, 142, 152 ms | 200 ms |
-| Violations | 0, 0, 0 | 0, 0, **1** | 0 |
-| CPU for the whole run, lab included | 2,938, 2,653, 2,615 s | 4,164, 3,966, 3,493 s | |
-
-So at a load that the link can carry, regulars wait a little longer than they did.
-
-The lab now creates all desktops at once. Commit a2ef884 played seeds 7104, 7105 and 7106 that way, once each, on an idle machine of 32 cores. None had a violation, and the longest waits for a disk were 310, 243 and 395 ms.
-Every goal was met but the regulars' p99. [That has since been cut](regulars-tail.md): 19 of 20 simulated seeds meet it, and seed 7106 has **4.0** s.
-d6a09788 played seed 2 once, on ten shared cores with the pool of blocks, and had 3.6 s. Its p50 of **1.08** s and slowest move of **50.1** s missed. **Three** desktops waited up to 622 ms for their disks during set-up, while another cluster booted on that machine.
-93bc1fe6 played `northlake.toml` once, with seed 1, on an idle machine of 32 cores and a real disk. It met every goal with no violation, set-up included, and its moves' p99 was 1.1 s. On a host whose own syncs took 1.7 s, [an earlier commit had 703 violations](crowd-of-creates.md).
-
-### The whole rush, on separate machines
-
-`whole-rush.toml` ran once with [`lab drive`](../docs/scenarios.md#a-cluster-of-your-own), at commit c663966 and with seed 1. Each end had 14 virtual machines with four cores and a disk of 22 GB.
-One shared path had 100 Mbit/s, 40 ms, 2 ms of jitter, 0.2% loss and an MTU of 1,500. The machines share their hosts, and their network is a tunnel that uses their own cores.
-The nodes had `failover_after = "3s"`, and the four of the smallest home site had `memory = "17GiB"`.
-
-| | Morning | Evening | Both | Goal |
-|---|---|---|---|---|
-| On time | 96.2% | 100% | **98.095%**, or 1,030 of 1,050 | 98.1% |
-| Regulars on time, of 499 | 499 | 499 | | |
-| First visits on time, of 26 | **6** | | | 7 |
-| Regulars' wait, p50 and longest | 1.6 and 10.7 s | 0.9 and 21.5 s | | 28.1 s |
-| Freeze, p50 and longest | 78 and 124 ms | 77 and 159 ms | | 500 ms |
-| Violations | 0 | 0 | **110**, in the set-up | 0 |
-
-So it missed both goals for punctuality by one move. Every move arrived, all 1,214,906 acknowledged writes were read back, and no standby was evicted.
-The violations are waits for a disk of 0.5 to 0.9 s. All came while the 525 desktops were first booted, at the one home site that had four nodes and not five. That commit did not [pace boots](../docs/overload.md).
-
-### Faults at peak load, on separate machines
-
-`peak-faults.toml` ran once over a path of the same kind, at commit 427c629 and with seed 1. Downtown had five machines of four cores. There were two home sites instead of the file's three, each with four machines of two cores.
-These faults came in the first four of its eleven rushes:
-
-- Four power cuts discarded unsynced writes. Three hit one node each, of which one came back with an empty disk, and the fourth hit all of downtown.
-- Five partitions of 8 to 20 s cut off a node or a site. One of them was one-way.
-- Four machines' clocks were stepped by an hour, forward or back, and restored five minutes later. The checker was not told of these.
-
-| | Result | Goal |
-|---|---|---|
-| Moves that arrived | All 1,430, and 98.3% on time | 98% arrive |
-| Acknowledged writes read back | All 354,996 | All |
-| Longest freeze | 286 ms | 500 ms |
-| Longest outage after one node's fault | 5.4 s | |
-| Longest outage after downtown's power cut of 17 s | 20.9 s | |
-| Violations | **214** | 0 |
-
-All the violations are waits for a disk, of up to 1.9 s, while the two-core machines first booted the desktops. None came in a rush or with a fault.
-
-### Faults and overload
-
-Each run had a small machine to itself, and is of commit 427c629. All twelve met every goal.
-
-| Scenario | Figure | Seeds 1, 2, 3 | Goal |
-|---|---|---|---|
-| rush-wiped.toml | On time | 99.2%, 98.3%, 100% | 98% |
-| | The morning's traffic | 284, 307, 249 MB | 340 MB |
-| rush-killed.toml | On time | 99.2%, 98.3%, 100% | 98% |
-| | The morning's traffic | 285, 310, 251 MB | 360 MB |
-| faults.toml | Violations | 0, 0, 0 | 0 |
-| | Longest freeze | 264, 276, 254 ms | 500 ms |
-| stampede.toml | All 1,500 had arrived after | 97, 98, 102 s | 180 s |
-| | Violations | 0, 0, 0 | 0 |
-
-These machines were quicker during those runs than they often are, and the goals do not hold with much less CPU. Held to five cores, one stampede had **5** violations, none longer than 0.6 s.
-Two runs of rush-killed.toml's morning alone then had **58%** and **17%** on time, with **1** and **2** users' waits of over 500 ms. [The journal](long-waits.md) says where that time goes.
-
-Draining and restarting every node of a site in turn cost its uplink 0.07% of its standbys' size, against a goal of 1% (`go test -tags external ./internal/lab/e2e -run DrainingEveryNode -v`).
-
-[The audit](../tools/audit/README.md) checks the promises from outside, with overlapping faults, delayed orders, sick nodes, a QEMU guest, a lost site, and half of the nodes on the last release.
-Three runs of 427c629 on small machines (`audit run --old BINARY --linux IMAGE`, seeds 1 to 3) completed 5,730 moves under 323 faults, with no violation. The longest freeze that a move reported was 309 ms.
-Three more, with every site 80 ms from the others, completed 4,357 moves under 340 faults, also with no violation, and their longest was 350 ms.
-Faults that [the guarantees](../docs/guarantees.md#not-promised) exempt stopped desktops for up to 11 s, with a `failover_after` of 3 s. [The journal](final-check.md) has each run, and the promises that the audit does not reach.
-
-### The freeze
-
-freeze.toml makes 240 moves of fast writers over a path of 80 ms with 1% loss. It nearly fills both its link and a small machine's cores. Each seed ran on two small machines, at commit 9d1f8f6.
-
-| | Seeds 1, 2, 3 | The same on the other machine | Goal |
-|---|---|---|---|
-| Freeze, p50 | 154, 152, 154 ms | 154, 154, 152 ms | 170 ms |
-| Freeze, p99 | **264, 251, 256** ms | **275**, 233, 236 ms | 250 ms |
-| Move, p99 | **8.4**, 6.5, 7.8 s | 6.9, **8.4, 8.8** s | 8 s |
-
-So each run missed one goal or two. Every move arrived, there was no violation, and the longest freeze was 306 ms. [The journal](busy-freeze.md) has the comparison with the last release, and what the slowest freezes wait for.
-
-### Other scenarios
-
-These are runs of seed 1 at commit 9d1f8f6, except that true-size.toml is of 5dac5f0 with one later commit. All but the first and the last ran on the large machine while other work kept it at a load of 20 to over 100,
-and with their data on a tmpfs, which score.py does not accept. None of those had a violation.
-
-| Scenario | Figure | Result | Goal |
-|---|---|---|---|
-| first-move.toml, on two small machines | Slowest move | 12.6, 12.5 s | 90 s |
-| thirty.toml | Median and last move | 150 and 347 s | 170 and 395 s |
-| | Runaway refused after | 5.4 s | 10 s |
-| true-size.toml | First visit | 330 s | 360 s |
-| | Stale and fresh return | 43.7 and 2.1 s | 45 and 3 s |
-| | Longest freeze | 169 ms | 250 ms |
-| real-desktop.toml, two runs | First visit | **16.2, 21.3** s | 14 s |
-| | Slowest return | **1.6**, 1.2 s | 1.5 s |
-| northlake.toml | Arrived | All 3,000 | 99.9% |
-| | Move, p50 and p99 | 0.31 and 1.1 s | 1 and 8 s |
-| | Freeze, p99 | 98 ms | 250 ms |
-| | Busiest idle link | 0.21% | 1% |
-| | Longest outage after a node's death | 5.2 s | 7 s |
-| capacity.toml's first day, with sizes and links at an eighth, on a small machine | On time, at 520 moves an hour | 100% | 95% |
-| | Violations | **1**: a user waited 515 ms | 0 |
-
-The recorded desktop's first visit depends on that load. The last release took 23.0 s beside the second run, and at calmer times both builds took 13.3 to 15.3 s.
-In the same cut of capacity.toml, on the other small machine, the last release had 97.7% on time and three violations.
-
-### The forecast
-
-`rush forecast` plays a day of 12,000 made-up commuters at 40 sites in 1.4 s on four cores of a busy machine. With four links too small, whose rates it must then search for,
-it takes 3.6 s, or 4.3 s on two cores. That leaves out asking the sites, which have 4 s to answer, and has not been timed at that size.
-Playing 2,100 commuters in groups of 13 changed their share on time by at most 1.5 points, at three loads.
-
-```sh
-go test ./internal/lab/forecast -run '^$' -bench . -benchtime 1x -cpu 4
-```
-
-The goal of coming within 5 points of a real evening is not met. Each row is one run on an 8-core machine, with forecasts made 120, 180 and 210 s into a workday of 225.
-
-| Scenario | Run | Forecasts, % on time | What came |
-|---|---|---|---|
-| day.toml | Seed 1, an earlier policy, replayed | 96.9, 97.7, 96.2 | 96.9 |
-| day-crowded.toml | Seed 1, an earlier policy, replayed | 83.3, 84.6, 87.0 | 80.5 |
-| day.toml | Seed 2, commit 0d59eaa with the forecast | 98.4, 98.4, 98.4 | 57.3 |
-| day-crowded.toml | Seed 2, commit 0d59eaa with the forecast | 100, 100, 100 | 17.1 |
-
-The measure of churn was chosen on the first two. In the last two, moves were late while the link had room, which a model of links cannot foresee. The forecast also [expects such moves to be late again](../docs/rush.md#the-forecast), and has not been measured with that.
-
-### Sick nodes
-
-sick-disks.toml at 427c629, each seed on a small machine of its own:
-
-| | Seeds 1, 2, 3 | Goal |
-|---|---|---|
-| Violations and outages, in 8 faults a run | 0 | 0 |
-| Longest freeze | 77, 93, 74 ms | 500 ms |
-| Move, p99 | 0.74, 1.11, 1.13 s | 5 s |
-
-Its desktops also ran with `lab drive` on seven 2-core virtual machines, on a LAN with no shaping, where a move usually takes 0.4 s. Each fault was tried once. The first row is from b393cc0, and the others from b37e7d2.
-
-| Fault | Alarm after | Waits over 500 ms | Slowest move |
-|---|---|---|---|
-| One disk capped at 10 operations a second, for 105 s | 2 s, and drained after 32 | None | 6.4 s |
-| One daemon is stopped for four fifths of the time, for 30 s | 4 s | None | 5.5 s |
-| Every disk capped at 60 operations a second, for 76 s | 10 s, and no node was drained or avoided | **1,842**, of up to 3.9 s, on every node | **78 s**, until the cap ended |
-
-Bad ports were tried on the large machine, while other work loaded it, with a shaper on what one of the lab's nodes sends. Each is one run with seed 1, of the code that became f2020ac. [The journal](bad-ports.md) has the method.
-
-| Fault | Waits over 500 ms | Moves |
-|---|---|---|
-| The port loses 30%, for 50 s | None | The slowest took 5.3 s |
-| The port has 5 Mbit/s and 150 ms of delay | **10**, of up to 2.8 s. Nine came in the first four seconds, while it was being noticed | The five off that node took 4 to 14 s, and none was refused |
-
-### A lost site
-
-| | Result | Method |
-|---|---|---|
-| What [checkpoints](../docs/lost-site.md) cost `day-crowded.toml` | 0, 0 and 0.3 points on time, and 35 MB a day | Simulated, on seeds 1 to 3: `lab simulate` with and without `experiments/checkpoints/simulator.patch`. It leaves out their processor time and syncs |
-| Recovering 32 desktops of 32 MiB | 1.9 s | Nine one-core virtual machines in three sites, of which one site's were destroyed. One run |
-| Declaring the loss, and recovering 150 desktops that had never moved | 1.6, 1.4 and 1.6 s, with every write from before the time shown | `-run WholeSiteIsTimed -lost-desktops 150`. Each has 1 MiB of memory, and writes ten blocks a second. Links of 100 Mbit/s |
-| Exporting 16 MiB and 1 GiB, on a disk of 64 GiB | 0.06 s, and 1.9 to 2.2 s | `-run ImportsAreTimed -export-mib 1024`, on loopback, three times |
-| Exporting a change of 1% of those | 0.03 s, and 0.2 s for a file of 12.5 MiB | The same |
-| Importing the chain | 0.5 s, and 5.2 to 5.5 s | The same |
-
-The last four are tests of `internal/lab/e2e` with `-tags external`, on a tmpfs and ten cores of a machine whose load average was 45 to 115.
-
-### Against QEMU's own migration
-
-```sh
-go run ./tools/versus /var/tmp/recorder
-```
-
-The recorder's office desktop (2 GiB, with Writer, Calc and Firefox at work) runs under QEMU 10.0.2's software emulation, and both move it with its disk overlay over 100 Mbit/s.
-They take turns, and a return comes 40 to 60 s after its first visit. Time and freeze are taken from a pulse on the guest's serial port: [the command's page](../tools/versus/README.md) has the method.
-QEMU has the quickest setting found, which is multifd with zstd at level 7, free-page hints, and only the changed blocks of disk on a return.
-The three turns at 20 ms are of commit b11c7ee1, on ten cores. The two at 80 ms and the moves in a row are of 06566f3, which had no coder for heaps. Each cell is the median, with the least and the most.
-
-| Link | Move | By | Time, s | On the wire, MB | Freeze, ms |
-|---|---|---|---|---|---|
-| 20 ms | First visit | Driftdesk | 9.67 (8.80 to 10.5) | 107 (96 to 110) | 124 (102 to 131) |
-| | | QEMU | 38.6 (38.2 to 38.6) | 466 (462 to 468) | 268 (256 to 311) |
-| | Return | Driftdesk | 0.75 (0.56 to 1.80) | 3.8 (3.7 to 13) | 121 (104 to 143) |
-| | | QEMU | 33.7 (33.2 to 36.6) | 409 (398 to 431) | 206 (184 to 302) |
-| | 20 more in a row | Driftdesk | 0.34 (0.26 to 1.6) | 1.1 (0.5 to 10) | 116 (90 to 154) |
-| 80 ms, 1% loss | First visit | Driftdesk | 13.9 (13.6 to 14.2) | 138 (133 to 143) | 216 (208 to 224) |
-| | | QEMU | 43.2 (38.9 to 47.5) | 473 (454 to 492) | 668 (488 to 848) |
-| | Return | Driftdesk | 1.36 (1.12 to 1.61) | 5.8 (4.2 to 7.5) | 199 (180 to 218) |
-| | | QEMU | 40.4 (37.3 to 43.6) | 439 (418 to 460) | 2,664 (2,404 to 2,923) |
-
-| Times as fast as QEMU | 20 ms | 80 ms | Driftdesk's slowest against QEMU's quickest, at 20 and 80 ms | Goal |
-|---|---|---|---|---|
-| First visit | **3.99** | **3.1** | **3.6**, **2.7** | 4 |
-| Return | 45 | 30 | **18**, 23 | 20 |
-
-Every guest's applications worked at the end. When the machine had twice as much to do as it had cores, 06566f3's first visit was **2.4** times as fast as QEMU's.
-Time ends when the guest runs at the destination. Driftdesk reports the arrival 0.2 s later at 20 ms, and 0.4 s later at 80 ms.
-
-QEMU wins between moves, when it sends nothing and keeps no memory elsewhere. Driftdesk copied 4 to 13 MB ahead in the minute before each return, on top of the table's figures,
-and it keeps a [standby](../docs/moves.md#standbys) at the other site, which takes as much RAM as the desktop while it is loaded.
-
-QEMU's other settings follow, each named by `-contenders`, with the least and the most of first visits and returns together. They are from an earlier run, and all but the first ran on a busy machine, with shorter stays.
-
-| Setting | Link | Moves | Time, s | On the wire, MB | Freeze, ms |
-|---|---|---|---|---|---|
-| `short-pause` | 20 ms | 6 | 36 to 59 | 430 to 705 | 134 to 177 |
-| | 80 ms | 6 | 35 to 70 | 388 to 533 | 442 to 4,645 |
-| `multifd-zstd`, untuned | 20 ms | 4 | 37 to 45 | 452 to 520 | 365 to 4,487 |
-| | 80 ms | 4 | 42 to 58 | 465 to 664 | 887 to 1,357 |
-| `xbzrle`, with auto-converge | 20 ms | 6 | 153 to 161 | 1,885 to 1,988 | 218 to 379 |
-| | 80 ms | 6 | 159 to 167 | 1,912 to 2,005 | 388 to 833 |
-| `postcopy` | 20 ms | 2 | 21 to 27, and done after 128 | 1,564 to 1,580 | 19,207 to 21,548 |
-
-### Fast links and drains
-
-Six daemons shared ten EPYC cores and one disk of an otherwise idle machine, on loopback with `uplink_mbit = 10000` and no copying ahead. The stand-ins' memory is a quarter zeros, 65% text and 10% random.
-Rates count memory and overlay, from the request to the arrival. CPU is all daemons', until they are quiet again. The two builds took turns, three times each.
-
-| Move | bd0bd81, MB/s | d6a0978, MB/s | Goal | Core-seconds a GB, before and now | Freeze, ms, before and now |
-|---|---|---|---|---|---|
-| First visit, 2 GiB and an overlay of 1 GiB | 412 (393 to 440) | **1,201** (1,155 to 1,228) | 1,500 | 19.7, **9.2** (goal 5) | 9 to 12, 7 to 9 |
-| Its return | 7,021 (6,200 to 7,648) | 7,740 (5,956 to 8,866) | | 3.6, 0.8 | 10 to 15, 8 to 24 |
-| Its drain, from the heir's copy | 639 (599 to 664) | **2,192** (2,095 to 2,644) | 3,000 | 14.6, 5.1 | 10 to 12, 8 to 14 |
-| Drain of eight of 512 MiB | 690 (663 to 737) | **1,909** (1,280 to 2,143) | 3,000 | 13.7, 4.8 | 27 to 39, 15 to 17 |
-| Drain of 2 GiB with no copy, once | | 2,094, or 1,615 if never scanned | 3,000 | 3.4 or 4.7 now | 9 now |
-| First visit of 8 GiB, at 656469f | | 1,437 (1,346 to 1,467) | | 8.3 now | 9 to 13 now |
-| Its drain | | 2,926 (1,687 to 3,491) | | 4.1 now | 11 to 14 now |
-
-In the same runs, QEMU 7.2's multifd with zstd moved a paused guest of like content at 4,423 to 4,832 MB/s, on eight channels and with no TLS or checksums.
-
-`go run ./tools/versus -links fast -contenders driftdesk,fast,fast-tls,fast-zstd -stay 10s -moves 0 WORK` moves the office desktop instead. These are its seconds at c7d95b6, on ten cores that other work shared.
-The first two rows took turns three times. The others are from an earlier run, of two turns.
-
-| By | First visit | Return | Drain | A drain's MB | A drain's freeze, ms |
-|---|---|---|---|---|---|
-| Driftdesk | 2.7 (2.5 to 4.7) | 0.8 (0.7 to 1.0) | **3.3** (2.3 to 4.2) | 304 | 104 |
-| QEMU's multifd with TLS | 3.0 (1.6 to 3.3) | 1.4 (1.4 to 2.7) | 1.6 (1.4 to 1.6) | 1,541 | 52 |
-| With zstd, unencrypted | 3.8 (3.5 to 4.2) | 4.3 (3.9 to 4.8) | 2.9 (2.4 to 3.4) | 407 | 63 |
-| With neither | 1.2 | 1.2 | 0.5 | 1,497 | 49 |
-
-At 35cff73, with ten Xeon cores to itself, that desktop drained in 1.4 s twice. From its heir's copy it sent 20 to 26 MB in 1.2 s, and in 4.0 s beside a busy disk.
-
-### A real desktop's refreshes
-
-```sh
-go run ./tools/recorder -length 112m -ticks 1m -seed 2 -z /var/tmp/recorder day
-go run ./experiments/refresh -trace /var/tmp/recorder/trace/day-2 -to 112m -habits never,last,idle,crowded,hinted -levels good,dense
-```
-
-This is a recording of a 4 GiB Linux desktop that does 98 minutes of work that never repeats, and is then idle for 14. Nothing was tuned on it.
-It is played through the policy and the codec of commit 3e09e85, for a desktop that leaves just when it is expected to. The figures are the sizes of batches, and not a cluster's traffic.
-
-| Way of copying ahead | Leaving straight from work: all MB | Of those, in the move | Leaving after the idle time: all MB | Of those, in the move |
-|---|---|---|---|---|
-| None | 146 | 146 | 144 | 144 |
-| The last release's | 464 | 51 | 464 | 29 |
-| A commuter's on an idle link, with dense encoding | 194 | 59 | 174 | 17 |
-| The same without dense encoding | 205 | 59 | 190 | 17 |
-| After `driftdesk prepare`, without it | 286 | 57 | 270 | 19 |
-| A commuter's on a link with no idle time, without it | 151 | 82 | 143 | 54 |
-
-| | Measured | Goal |
-|---|---|---|
-| A commuter's day on an idle link, against the last release's | 42% straight from work, and 38% after the idle time | half |
-| Its move, against the last release's | **14% larger** straight from work, and 43% smaller after the idle time | no slower |
-| That day, over a single move | **1.33** and **1.21** | 1.2 |
-| The same pages, refreshed every 14 minutes, against the last release's usual level | 30% smaller, and **23%** against its best level | 30% |
-| A standby that is unchanged or waiting: all traffic on the link for five minutes, shared among eight | 76 to 78 bytes a second | 100 |
-| Commuters of `recorded-day.toml` that one link serves at 97% on time, simulated, with seeds 1 to 3 | 620, where the last release's policy manages 580 and not 620 | |
-
-Dense encoding takes 2 to 3 s of a core for each MB that it sends, about as much to decode, and up to 100 MB of memory meanwhile. That is under three minutes for this day. Holding pages back costs no cores and no memory.
-If the guest zeroes the pages that it frees, this day should cost 16% less, and a first visit of another recording cost 5 to 8% less.
-
-A standby of this desktop at work lacks 11 MB after a minute, 52 MB after 14 minutes and 146 MB after 98. Of what changes from minute to minute, 86% is written over before the end.
-[The journal](real-day.md) has the bytes by kind of page, and the scenario's fit.
-
-### Patches and users' files
-
-`experiments/patch-day/move.sh` writes real changes to a desktop's disk, and moves it at 100 Mbit/s to a standby from before them. An update is a release's security suite on a desktop with LibreOffice and Firefox, [published](../docs/patch-day.md) from another machine.
-`guest.sh` moves the recorder's desktop in an 8 GiB guest, of which it uses about 1.5 GB. The machine's load was 15 to 105 on 32 cores. Ranges are of at least three runs, and the high ends are from the heaviest loads.
-
-| MB sent | bd0bd81 | Now | Goal |
-|---|---|---|---|
-| Debian 12's update, in a guest that trims | 273 | 5.5 to 12 | 15 |
-| In one that does not | 514 | 4.6 | 15 |
-| In one that trims, if it is not published | 273 | 185 | |
-| Debian 13's, on which nothing was tuned, with and without trims | 355, 652 | 1.8 to 2.5 | 15 |
-| A day of a user's documents, photos, git and caches (`files.sh`, seed 1), with trims | | 9.8 | 14 |
-| Seed 2's, in docx, on which nothing was tuned, with and without trims | 39, 25 | 8.1 to 9.0 | 14 |
-| The running guest after a reboot, with no coder for heaps | | 111 | |
-| After the update and a reboot | | 116 | 120 |
-
-With the source's site on two cores, an update that is not published moves at 88 Mbit/s, and a real guest's pages at 87. Twenty images of 60 GB take 559 MiB to search, and 16 s to open from the page cache, or 15 GB of reads without it, in the background (`go test ./internal/move/catalog -bench Twenty -benchtime 1x`).
-
-### What a node spends
-
-| | Measured | Goal |
-|---|---|---|
-| All daemons' core-seconds for a return of 2 GiB: [two runs of 5b52d4a2 around one of bd0bd81](resting-cost.md#the-second-results), on ten EPYC cores | 2.0 to 2.5, and bd0bd81 11.2 | 2.5 |
-| The same for all of rush-hour.toml, by `experiments/rush-cost/daemons-cpu.sh` | **1,039 to 1,156**, and bd0bd81 1,462 | 600 |
-| Their MiB for a resting desktop of 512 MiB, at its standby's site and its own, in those runs | **22, 28**, and bd0bd81 38, 34 | 18 |
-| The sender's cores in its busiest second: first-move.toml, two runs on small machines | 0.8, 1.0 | 2 |
-| The same for the recorded desktop's first visit, with its first hashing, in two runs on the busy large machine | **2.3, 2.4** | 2 |
-| The host's anonymous memory for that desktop of 2 GiB and its standby, between moves, over an idle daemon's: after its first visit | 9 to 12% | 15% |
-| The same after a return | 14 to **22%** | 15% |
-| The same for 256 MiB, where about half is kept by any daemon that has moved a desktop, before the last release | **19%** | 15% |
-
-The last release had 3.4 cores and 10 to 11% on that machine. A daemon now collects garbage less often while it copies ahead or is short of cores, and so keeps a move's buffers for longer.
-These come from `nodes` in the lab's reports. A move's end takes several hundred MiB more for some seconds, and a keeper may [load a standby ahead](../docs/moves.md#loading) into spare memory.
-
-### Users' connections
-
-```sh
-go test -tags external ./internal/lab/e2e -v -run 'Redis|MeasureTheGateway' -measure-gateway
-```
-
-| | Measured | Goal |
-|---|---|---|
-| The wait that each of 20 moves adds for Redis's clients at 80 ms and 1% loss, large machine, four runs: median | 86 to 97 ms | 250 ms |
-| The longest | 184 ms | 500 ms |
-| The longest with the whole cluster on two busy cores, in 4 runs of 20 | **up to 606 ms** | 500 ms |
-| A whole round trip through a gateway on a LAN, small machine, three runs: p99 | 0.48 to 0.68 ms | 1 ms added |
-| 1,000 connections, each asking ten times a second: p50, p99 | 0.8 to 1.2 ms, 5.5 to 9.6 ms | carried |
-
-Scrolling text at 1080p took 0.35 to 0.40 Mbit/s, and a flood of it, which is paced, 1.8 to 2.2. The goal is 3. That is all that reached a laptop with the users' page in Chromium, in three spans of 6 s, from xfce4-terminal under emulation at a load of 60 to 75. The [journal](screen.md) compares encodings on the same frames.
-
-### A guest's own services
-
-```sh
-deploy/build-debian-image.sh /var/tmp/debian.raw redis-server nginx-light
-go test -tags external ./internal/lab/e2e -v -timeout 30m -run OwnServices -debian /var/tmp/debian.raw -download-kib-s 1024 -traffic-for 75s -links-seed 1
-```
-
-A Debian guest of 512 MiB moves 20 times between two sites, at 100 Mbit/s, 80 ms and 1% loss. From a third site, one ssh session, one HTTP download and one run of `redis-benchmark` go on throughout.
-In every run no client had an error, and the download's hash and the total of the increments were exact. The table has what each move added to the longest wait for an echo in the ssh session, whose goal is 500 ms.
-The runs are of commit 182a546, on a large machine that other work held at a load of 20 to 53.
-
-| Run | Median, ms | Longest, ms |
-|---|---|---|
-| A download at 1 MiB/s, seeds 1, 2 and 3 | 256, 192, 203 | 302, 271, 252 |
-| The same, with the source's node paused through every cutover (`-pause-source -traffic-for 120s`), seed 1 | 263 | 327 |
-| A download of up to 3 MiB/s, seed 1, while the load rose from 7 to 73 | 245 | **521** |
-| The small guest, at a later commit, with the whole cluster on two cores that other work also used | **745** | **1,916** |
-
-Each time that a paused source woke, a capture on its card showed no byte and no new connection from the stale copy, which had been sending to an outside server about 50 times a second.
-
-### The disk
-
-`go run ./experiments/disk` runs fio against qemu-nbd with synced writes, on a small machine that holds all three replicas. Each cell is mean latency over qemu-nbd's, from medians of three turns, for random and compressible data.
-
-| | A guest's socket: depth 1 | Depth 32 | `disk serve`: depth 1 | Depth 32 | Goal |
-|---|---|---|---|---|---|
-| Read 4 KiB | 0.52 to 0.64 | 0.34 to 0.45 | **2.2 to 2.3** | 0.84 to **1.10** | 1 |
-| Read 1 MiB | 0.46 to 0.75 | 0.47 to 0.61 | **2.0 to 2.3** | **2.1 to 2.5** | 1 |
-| Write 4 KiB | 1.8 to 1.9 | 0.26 to 0.29 | **2.5 to 2.6** | 0.36 to 0.39 | 2 |
-| Write 1 MiB | 1.98 to **2.07** | 1.1 to 1.4 | **2.8** | 1.5 to 1.7 | 2 |
-
-`disk serve` adds a second hop, over TLS. During a move, p99 is 1.2 to 1.4 times the usual in the median of five moves, against a goal of 2, and **3 to 6 times** in the worst.
-
-## The runs behind the page on sizing
-
-This table gives the share of downtown's moves that are on time, for other rates and churn. Each cell is the fifth day of one simulated run.
-
-| Churn | 100 Mbit/s | 150 | 200 | 300 |
-|---|---|---|---|---|
-| Half | 99% | 99.8% | 100% | 100% |
-| As assumed | 98.7% | 99.4% | 100% | 100% |
-| Double | 85.5% | 97% | 99.7% | 100% |
-| Triple | 75% | 86% | 94% | 99% |
-
-[The recorder's](../tools/recorder/README.md) `full` desktop is an emulated 8 GiB guest with Firefox, LibreOffice and 2.3 GB of real files. Programs had 1.7 GiB of its memory, and the file cache 4.8.
-`experiments/refresh` played one recording of it through the codec. Its day was **compressed to 8 minutes** of steady work, so the workday is drawn on from [98 minutes of a smaller guest](../docs/performance.md#a-real-desktops-refreshes).
-
-The file cache costs almost nothing, and programs about 100 MB for each GiB. So a reboot after which all is opened again should cost at most the first row, and a guest that programs fill about 750 MB. Neither was measured.
-`scenarios/measured-month.toml` is `month.toml` with these costs. Simulated once, it has 99.6% of trips on time.
-
-An index took 96.7 MiB for an overlay of 5 GiB, in runs of 256 KiB (`go test ./internal/storage/store -run '^$' -bench TrueSize -benchtime 1x`). Scattered single blocks cost over ten times as much.
-In a run of `whole-rush.toml` on an earlier build, the daemons of a site with all 525 desktops held 11 to 12% of those desktops' memory between rushes, indexes included, and 18% in a rush.
-
-That allows for every replica being due for compaction at once. In that run each side used 2.6 to 3.1 times its overlays in all, which here would be 6 TiB.
-
-The 15 daemons of a side used 6 to 9 cores between them while it ran 525 desktops and filled its link, and under 3 while it only took in standbys. The desktops' own work comes on top.
-
-## The tests' times, and the errors of dry runs
-
-On a virtual machine of 32 cores, `.ci/run` took 997 s, with its downloads already there. On two of those cores, `go test ./...` took 393 s from an empty build cache, while the others were busy.
-
-| Stand-in desktop, on shaped links of 20 to 100 Mbit/s | Error in bytes | In time | In freeze |
-|---|---|---|---|
-| First visit | −10% to −2% | −19% to −7% | within 20 ms |
-| Return to a standby | −11% to +23% | within 1.1 s | within 18 ms |
-| Rewrites all its memory at 50% to 80% of the link's rate | −21% to −18% | −23% | within 56 ms |
-
-`go test -tags external ./internal/lab/e2e -run ForecastsMatch -v` compares forecasts with real moves, and needs root. The figures above are from a shared machine of 32 cores.
-
-- `go test -tags external ./internal/lab/e2e -v -run RedisClients` measures the wait that a move adds for a user. Give it two idle cores: on shared ones, about one move in a hundred adds over 500 ms.
-  With `-run 'MeasureTheGateway|TwentyMovesAdd' -measure-gateway` it measures a gateway's speed.

@@ -1,41 +1,30 @@
-// Bound prints the best that any policy could do with a calendar.
+// Bound prints the most trips of a calendar that any policy could have on time, for seeds 1 to 5.
 //
-//	go run ./experiments/bound -seed 1 -seeds 5 scenarios/month.toml
+//	go run ./experiments/bound scenarios/month.toml
 package main
 
 import (
-	"flag"
 	"fmt"
 	"log"
-	"time"
+	"os"
 
 	"github.com/driftdesk/driftdesk/internal/lab/day"
 	"github.com/driftdesk/driftdesk/internal/lab/scenario"
-	"github.com/driftdesk/driftdesk/internal/policy"
 )
 
 func main() {
-	first, seeds := flag.Int64("seed", 1, "the first"), flag.Int64("seeds", 5, "how many")
-	within := flag.Duration("within", time.Duration(policy.OnTime), "the true time that a trip may take")
-	regulars := flag.Bool("regulars", false, "leave out first visits")
-	if flag.Parse(); flag.NArg() != 1 {
-		log.Fatal("usage: bound [-seed N] [-seeds N] [-within TIME] [-regulars] SCENARIO")
+	if len(os.Args) != 2 {
+		log.Fatal("usage: bound SCENARIO")
 	}
-	s, err := scenario.Load(flag.Arg(0))
+	s, err := scenario.Load(os.Args[1])
 	if err != nil {
 		log.Fatal(err)
 	}
-	for _, g := range s.Groups {
-		if *regulars && g.Habit != nil {
-			g.Habit.FirstVisitPercent = 0
-		}
-	}
-	for s.Seed = *first; s.Seed < *first+*seeds; s.Seed++ {
-		b, err := day.BoundOf(s, policy.DayTime(*within))
+	for s.Seed = 1; s.Seed <= 5; s.Seed++ {
+		b, err := day.BoundOf(s)
 		if err != nil {
 			log.Fatal(err)
 		}
-		fmt.Printf("seed %d: %.2f%% with moving ahead (%d of %d late), %.2f%% without; %d never come\n",
-			s.Seed, b.MovingAhead.Percent(), b.MovingAhead.Late, b.MovingAhead.Trips, b.Staying.Percent(), b.Never)
+		fmt.Printf("seed %d: %.2f%% with moving ahead, %.2f%% without\n", s.Seed, b.MovingAhead.Percent(), b.Staying.Percent())
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 func TestACheckedCensusFindsADesktopThatMovedBetweenTwoAnswers(t *testing.T) {
@@ -35,27 +34,4 @@ func TestAListOfAllDesktopsMissesNoneThatMovedBetweenTwoAnswers(t *testing.T) {
 		return []*apiv1.Desktop{moved}, nil
 	})
 	require.Equal(t, []*apiv1.Desktop{moved}, desktops)
-}
-
-func TestABriefListTakesADesktopThatHasJustArrivedFromTheSecondRound(t *testing.T) {
-	moved, rounds := &apiv1.Desktop{Name: "moved", Site: "b"}, 0
-	desktops, _ := census([]cluster.Site{"a", "b"}, &apiv1.ListDesktopsRequest{Brief: true}, func([]cluster.Site, *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
-		if rounds++; rounds == 1 {
-			return nil, nil
-		}
-		return []*apiv1.Desktop{moved}, nil
-	})
-	require.Equal(t, []*apiv1.Desktop{moved}, desktops)
-	require.Equal(t, 2, rounds)
-}
-
-func TestASiteRepeatsItsNamesOnlyIfTheyHaveChanged(t *testing.T) {
-	state := ledger.NewState("a")
-	for _, name := range []string{"stays", "leaves"} {
-		state.Desktops[name] = &ledger.Desktop{Name: name, Presence: ledger.Resident}
-	}
-	q := &apiv1.ListDesktopsRequest{KnownLists: digests([]*apiv1.Desktop{{Name: "stays", Site: "a"}, {Name: "other", Site: "b"}, {Name: "leaves", Site: "a"}})}
-	require.Empty(t, toList(state, q))
-	state.Desktops["leaves"].Presence, state.Desktops["comes"] = ledger.Away, &ledger.Desktop{Name: "comes", Presence: ledger.Resident}
-	require.Len(t, toList(state, q), 2)
 }

@@ -50,7 +50,6 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 			return nil, err
 		}
 		defer end()
-		defer s.outlastCaller(ctx, q.GetName(), id)
 		if err := s.create(ctx, spec, q); errors.Is(err, ledger.ErrExists) {
 			return nil, cmp.Or(s.nameKept(ctx, q.GetName()), err)
 		} else if err != nil {
@@ -58,20 +57,15 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		}
 	}
 	return atDesktop(ctx, s, peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
-		d, err := s.handOver(ctx, q.GetName(), id, q.GetUser())
+		if q.GetUser() != "" {
+			first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
+			if err := s.assignUnlessOvertaken(ctx, first, false); err != nil {
+				return nil, err
+			}
+		}
+		d, err := s.booted(ctx, q.GetName())
 		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: notice(q, d)}, err
 	})
-}
-
-// handOver gives a new desktop to its user, if it has one, and waits for its boot.
-func (s *server) handOver(ctx context.Context, name, id, user string) (*apiv1.Desktop, error) {
-	if user != "" {
-		first := &apiv1.AssignDesktopRequest{Name: name, User: user, Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-		if err := s.assignUnlessOvertaken(ctx, first, false); err != nil {
-			return nil, err
-		}
-	}
-	return s.booted(ctx, name)
 }
 
 // createElsewhere passes the request to a node that may be able to run its kind of guest, since this one cannot.
@@ -164,11 +158,6 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 			q.Guest = spec.Guest
 		}
 	}
-	if spec.Guest == qemu.Command {
-		if err := s.fitBoard(ctx, &spec, q.GetMemoryBytes() != 0); err != nil {
-			return spec, err
-		}
-	}
 	driver, ok := s.Guests[spec.Guest]
 	if !ok {
 		return spec, invalid("there is no guest %.80q: %s has %s", spec.Guest, s.self, enumerate(slices.Sorted(maps.Keys(s.Guests))))
@@ -181,7 +170,7 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 
 // notice tells of a stand-in that was given other Args than were asked for, to keep it off its disk.
 func notice(q *apiv1.CreateDesktopRequest, d *apiv1.Desktop) string {
-	if d.GetGuest() != standin.Command || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
+	if d == nil || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
 		return ""
 	}
 	return fmt.Sprintf("image %s has a file system but nothing to boot, so %s is a stand-in that leaves its disk alone", q.GetImage(), d.GetName())

@@ -33,11 +33,7 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	if life := time.Until(o.Expires); life <= 0 || life > maxCredentialLife {
 		return nil, invalid("a credential must expire within two years from now")
 	}
-	if key := q.GetPublicKey(); len(key) > 0 {
-		if copy(o.Holder[:], key); len(key) != len(o.Holder) || !o.Signs() || o.Secret != "" {
-			return nil, invalid("the public key must be an Ed25519 key of %d bytes, and come with no secret", len(o.Holder))
-		}
-	} else if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
+	if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
 		return nil, invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
 	}
 	given, err := givenAt(q)
@@ -70,7 +66,7 @@ func (s *server) ListCredentials(context.Context, *apiv1.ListCredentialsRequest)
 func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentialsRequest) (*apiv1.RevokeCredentialsResponse, error) {
 	by := callerOf(ctx).Name
 	given, err := givenAt(q)
-	if err = cmp.Or(checkOperator(q.GetOperator()), err); err != nil {
+	if err = cmp.Or(checkName("operator", q.GetOperator()), err); err != nil {
 		return nil, err
 	}
 	ctx = context.WithoutCancel(ctx) // the caller's own credential may end long before all sites have heard
@@ -81,16 +77,8 @@ func (s *server) RevokeCredentials(ctx context.Context, q *apiv1.RevokeCredentia
 		}
 		s.Log.Info("an operator revoked credentials", "operator", by, "of", q.GetOperator(), "count", len(ended))
 		s.note(ctx, "operator.revoke", q.GetOperator(), q.GetId())
-		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), SignedOut: q.GetId() == "" && s.Members.View().Provider != nil, UnreachableSites: s.spreadRoster(ctx)}, nil
+		return &apiv1.RevokeCredentialsResponse{Credentials: s.describeCredentials(ended...), UnreachableSites: s.spreadRoster(ctx)}, nil
 	})
-}
-
-// checkOperator also takes the names of those who sign in, which may be mail addresses.
-func checkOperator(name string) error {
-	if err := cluster.CheckUser(name); err != nil {
-		return invalid("operator %w", err)
-	}
-	return nil
 }
 
 // describeCredentials sorts by operator, and then oldest first.
@@ -110,9 +98,6 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 
 // unrevoked refuses an operator whose credential this node knows to be revoked.
 func (s *server) unrevoked(c caller) error {
-	if c.Role != "" && c.person != nil {
-		return s.stillSignedIn(*c.person)
-	}
 	if c.Role != "" && s.Members.View().Revoked[c.id.Credential()] {
 		return errorf(connect.CodeUnauthenticated, "%w: it is credential %s of operator %s", pki.ErrRevoked, c.id.Credential(), c.Name)
 	}
@@ -127,10 +112,7 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for ctx.Err() == nil {
-			view, wait := s.Members.View(), time.Minute // the date may be set meanwhile
-			if c.person != nil && view.Provider != nil {
-				wait = time.Second
-			}
+			stale := s.Members.View().Stale
 			err := s.unrevoked(c)
 			if c.id.Expired(time.Now()) {
 				err = coded(c.id.ExpiredError())
@@ -139,7 +121,7 @@ func (s *server) untilEnded(ctx context.Context, c caller, body io.Closer) (_ co
 				cancel(err)
 				body.Close()
 			}
-			_ = pause(ctx, min(time.Until(c.Expires), wait), view.Stale)
+			_ = pause(ctx, min(time.Until(c.Expires), time.Minute), stale) // the date may be set meanwhile
 		}
 	})
 	return ctx, func() {

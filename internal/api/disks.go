@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -20,7 +19,7 @@ import (
 type download = connect.ServerStream[apiv1.ExportDiskResponse]
 
 func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out *download) error {
-	there := func(ctx context.Context, p peer) error {
+	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, func(ctx context.Context, p peer) error {
 		in, err := p.ExportDisk(ctx, q)
 		if err != nil {
 			return err
@@ -32,13 +31,7 @@ func (s *server) ExportDisk(ctx context.Context, q *apiv1.ExportDiskRequest, out
 			}
 		}
 		return in.Err()
-	}
-	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
-		return s.exportSnapshot(ctx, name, snapshot, q.GetSince(), out, there)
-	} else if q.GetSince() != "" {
-		return invalid("only a snapshot can be exported as its changes since another: give NAME@SNAPSHOT")
-	}
-	return s.route(ctx, q.GetName(), func() error { return s.export(ctx, q.GetName(), out) }, there)
+	})
 }
 
 func (s *server) export(ctx context.Context, name string, out *download) error {
@@ -72,17 +65,13 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 		return err
 	}
 	defer conn.Close()
-	there := func(ctx context.Context, p peer) error {
+	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, func(ctx context.Context, p peer) error {
 		host, err := tunnel.Dial(ctx, p, q.GetName(), q.GetSeen())
 		if err != nil {
 			return err
 		}
 		return tunnel.Splice(conn, host)
-	}
-	if name, snapshot, ok := strings.Cut(q.GetName(), "@"); ok {
-		return s.serveSnapshot(ctx, name, snapshot, conn, there)
-	}
-	return s.route(ctx, q.GetName(), func() error { return s.attach(ctx, q, conn) }, there)
+	})
 }
 
 func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.Conn) error {
@@ -96,7 +85,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 	}
 	_, seen, _ := seenDesktop(q)
 	if v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
-		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
+		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)
 	s.note(ctx, "disk.open", name, "")

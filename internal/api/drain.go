@@ -100,9 +100,7 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
 	if q.GetThisNode() {
 		err := s.catchUp(ctx)
-		answer := &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding())}
-		s.Site.Do(func() { answer.UnsafeSnapshots = uint32(s.Site.Agent.Snapshots().Unsafe()) })
-		return answer, err
+		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies())}, err
 	}
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
@@ -142,7 +140,6 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 				found.Add(obstacle, step.Name)
 			}
 		}
-		err = cmp.Or(err, s.countFlows(ctx, drains[i]))
 		drains[i].Obstacles = append(found.Sentences(), drains[i].GetObstacles()...)
 		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
 			s.awaitCopies(ctx, node, drains[i])
@@ -166,9 +163,6 @@ func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv
 	drain.Done = err == nil && drain.GetStandbys() == 0
 	if !drain.GetDone() {
 		drain.Obstacles = append(drain.Obstacles, "its copies of desktops' memory are being passed to other nodes")
-	}
-	if drain.GetRemoving() && answer.GetUnsafeSnapshots() > 0 {
-		drain.Done, drain.Obstacles = false, append(drain.Obstacles, "its snapshots are being passed to other nodes, which need the disk space for them")
 	}
 }
 

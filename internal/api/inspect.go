@@ -27,23 +27,17 @@ func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest)
 
 // inspect reads the layers themselves, so it makes no difference which release has imported them.
 func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Content, error) {
-	head := make([]byte, choice.HeadBytes)
-	err := s.readImage(ctx, layers, func(disk choice.Disk) error { return disk.Read(0, head) })
-	return choice.Inspect(head), err
-}
-
-// readImage calls read, and once more if the layers had to be fetched or mended.
-func (s *server) readImage(ctx context.Context, layers []page.Hash, read func(choice.Disk) error) error {
 	defer s.Depot.Hold(layers...)()
-	if disk, err := s.Depot.Open(layers); err == nil && read(disk) == nil {
-		return nil
+	head := make([]byte, choice.HeadBytes)
+	if disk, err := s.Depot.Open(layers); err == nil && disk.Read(0, head) == nil {
+		return choice.Inspect(head), nil
 	}
-	disk, err := s.Depot.Image(ctx, layers)
+	disk, err := s.Depot.Image(ctx, layers) // which fetches or mends them
 	if err == nil {
-		err = read(disk)
+		err = disk.Read(0, head)
 	}
 	if err != nil {
-		return passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
+		return choice.Content{}, passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
 	}
-	return nil
+	return choice.Inspect(head), nil
 }

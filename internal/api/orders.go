@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -39,10 +38,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event("desktop.set", describeHardware(c))
 	case ledger.Wake:
 		return event("desktop.start", "after it had powered off")
-	case ledger.PowerCycle:
-		return event("desktop.restart", "")
-	case ledger.RollBack:
-		return event("desktop.rollback", "to "+c.ToName)
 	case ledger.Trash:
 		return event("desktop.delete", fmt.Sprint("to be kept for ", c.For))
 	case ledger.Undelete:
@@ -55,18 +50,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event(prose.Either(c.Pinned, "desktop.pin", "desktop.unpin"), c.Reason)
 	case ledger.SetCommute:
 		return event("commute.set", fmt.Sprintf("between %s and %s", c.Commute.Home, c.Commute.Work))
-	case ledger.Book:
-		var dates []string
-		for _, b := range c.Made {
-			dates = append(dates, b.Date+" at "+cmp.Or(string(b.Site), "home"))
-		}
-		for _, b := range c.Cancelled {
-			dates = append(dates, b.Date+" cancelled")
-		}
-		return event("booking.set", strings.Join(dates, ", "))
-	case ledger.ExpectReboot:
-		from, until := c.Reboot.From.UTC().Format(time.RFC3339), c.Reboot.Until.UTC().Format(time.RFC3339)
-		return event("reboot.expect", prose.Either(c.Reboot.From.IsZero(), "no longer", "between "+from+" and "+until))
 	case ledger.RequestMove:
 		return ledger.Event{Action: ledger.ActionRequest, Detail: "to " + cmp.Or(string(c.ToNode), string(c.To)), Move: c.ID}
 	case ledger.EndMove:
@@ -77,8 +60,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return c.Pause.Event()
 	case ledger.AddToken:
 		return event("token.issue", fmt.Sprintf("%v, for %s", c.ID, c.User))
-	case ledger.SignIn:
-		return event("user.sign-in", "at the provider")
 	case ledger.Revoke:
 		return event("token.revoke", "")
 	case ledger.StartDrain:
@@ -91,17 +72,8 @@ func describeOrder(c ledger.Command) ledger.Event {
 		if c.Mbit != nil {
 			settings = append(settings, fmt.Sprint("mbit=", *c.Mbit))
 		}
-		if c.DownMbit != nil {
-			settings = append(settings, fmt.Sprint("downlink-mbit=", *c.DownMbit))
-		}
 		if c.CopyAhead != nil {
 			settings = append(settings, fmt.Sprint("copy-ahead=", *c.CopyAhead))
-		}
-		if c.MoveAhead != nil {
-			settings = append(settings, fmt.Sprint("move-ahead=", *c.MoveAhead))
-		}
-		if c.OffsiteGoal != nil {
-			settings = append(settings, fmt.Sprint("offsite-goal=", *c.OffsiteGoal))
 		}
 		return event("site.uplink", strings.Join(settings, " "))
 	case ledger.NameImage:
@@ -118,10 +90,6 @@ func describeOrder(c ledger.Command) ledger.Event {
 		return event(ledger.ActionSiteLost, "")
 	case ledger.Vouch:
 		return event("site.recover", "said that the site was not restored from a backup")
-	case ledger.StartRebalance:
-		return event("site.rebalance", "")
-	case ledger.Dismiss:
-		return event("site.recover", "went on without its witnesses")
 	case ledger.Salvage, ledger.Permit:
 		return event("site.recover", "stuck failovers may use any disk")
 	}

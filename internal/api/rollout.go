@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -33,9 +32,6 @@ func (s *server) PushImage(ctx context.Context, q *apiv1.PushImageRequest) (*api
 		if !slices.Equal(other.GetLayers(), found[0].GetLayers()) {
 			return nil, errorf(connect.CodeFailedPrecondition, "image %s differs between %s and %s: say which site to push it from", q.GetName(), found[0].GetSite(), other.GetSite())
 		}
-	}
-	if _, err := s.RecordImage(ctx, &apiv1.RecordImageRequest{Image: found[0], Lend: true, Seen: q.GetSeen()}); err != nil {
-		return nil, err
 	}
 	// A site that did not say what the name means there may hold a newer image, which must not be overwritten unasked.
 	answer := new(apiv1.PushImageResponse)
@@ -167,12 +163,6 @@ func (s *server) RecordImage(ctx context.Context, q *apiv1.RecordImageRequest) (
 	layers, err := parseLayers(q.GetImage().GetLayers())
 	if err != nil {
 		return nil, err
-	}
-	if q.GetLend() {
-		if err = s.commit(ctx, ledger.Lend{Layers: layers}); errors.Is(err, ledger.ErrTooNew) { // such a site keeps every layer
-			err = nil
-		}
-		return &apiv1.RecordImageResponse{}, err
 	}
 	image := ledger.Image{Layers: layers, Size: int64(size), Pushed: true}
 	return &apiv1.RecordImageResponse{}, s.set(ctx, q, ledger.NameImage{Name: name, Image: image}, name)

@@ -28,7 +28,6 @@ func (s *server) survey(ctx context.Context, status *apiv1.Site) {
 	refreshing.Wait()
 	s.Site.Do(func() { s.surveyLedger(status, silent) })
 	status.Alarms = append(status.Alarms, s.lookupAlarm()...)
-	status.Alarms = append(status.Alarms, s.providerAlarm()...)
 }
 
 // surveyLedger is called on the loop.
@@ -69,7 +68,6 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if len(n.Detours) > 0 && n.Health == ledger.Up {
 			alarm("%s has no direct path to %s, so that traffic goes through another node; check the network with 'driftdesk doctor'", node, enumerate(n.Detours))
 		}
-		status.Alarms = append(status.Alarms, shortageAlarms(node, n)...)
 		if n.Space.Short() {
 			alarm("%s has only %s of disk free, so desktops' writes to it are rationed and then wait; free some space, or erase or move desktops", node, humanize.IBytes(uint64(n.Space.Free)))
 		}
@@ -84,15 +82,8 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	} else if waited && (!state.Directory.Review.Vouched || len(state.Directory.Departed) > 0 || !state.Directory.Founded) {
 		alarm("some new desktops' names must wait until this site has heard from %s, and agrees with them on which sites there are; "+
 			"run 'driftdesk site declare-lost SITE' for one that will not return", enumerate(state.Directory.Awaited))
-	} else if held := state.Holding(); waited && len(held) > 0 {
-		alarm("these were on their way to a site that has not answered since this one restarted, and cannot leave until it has, "+
-			"or you run 'driftdesk site recover %s --not-restored': %s", state.Site, enumerate(held))
-	}
-	if err, names := agent.Directory().ErrIfUnwitnessed(), state.Withheld(); err != nil && len(names) > 0 {
-		alarm("%v; until then, or until you run 'driftdesk site recover %s', no other site hears of the move, creation or erasure of %s", err, state.Site, enumerate(names))
 	}
 	surveyOrders(state, status)
-	s.surveyOffsite(state, status)
 	troubles := prose.Findings{}
 	for _, d := range state.Desktops {
 		if trouble := stuckOn(state, d, silent); trouble != "" && agent.Unsettled(d.Name) > recovery.StuckAfter {
@@ -115,9 +106,6 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if awaited := state.AccessAwaits(d); len(awaited) > 0 && d.InUse() && len(d.Unrevoked()) > 0 && agent.Directory().SyncingNames() > recovery.StuckAfter {
 			troubles.Add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' works at once)", d.Name)
-		}
-		if d.RollingBack() && time.Since(d.Rollback.Since) > rollbackWithin {
-			troubles.Add("these have long been stopped for a rollback, which waits for disk space or a sound copy of its snapshot; another rollback takes its place", d.Name)
 		}
 		if d.InUse() {
 			status.Desktops++
@@ -222,8 +210,7 @@ func owedAlarms(state *ledger.State) (alarms []string) {
 
 // surveyOrders adds to a site's status the orders that keep desktops from it, so that none is forgotten.
 func surveyOrders(state *ledger.State, status *apiv1.Site) {
-	status.Rebalancing = state.Rebalancing.On()
-	status.CopyAheadOff, status.UplinkMbit, status.DownlinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit, state.Uplink.DownMbit
+	status.CopyAheadOff, status.UplinkMbit = state.Uplink.NoCopyAhead, state.Uplink.Mbit
 	if err := state.Pause.Err(state.Site); err != nil {
 		status.MovesPaused, status.Alarms = true, append(status.Alarms, fmt.Sprintf("%v; to go on, run 'driftdesk moves resume'", err))
 	}

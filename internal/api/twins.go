@@ -30,7 +30,7 @@ func (s *server) checkNewDesktop(ctx context.Context, q *apiv1.CreateDesktopRequ
 	var checks errgroup.Group
 	checks.Go(func() error { return errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())) })
 	checks.Go(func() error {
-		like := s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true}).GetDesktops()
+		like := s.listAlike(ctx, &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true})
 		return errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName)))
 	})
 	return checks.Wait()
@@ -48,35 +48,30 @@ func (s *server) twinUser(ctx context.Context, user string) string {
 	if user == "" {
 		return ""
 	}
-	return twinAmong(user, s.listAlike(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user}))
-}
-
-func twinAmong(user string, like *apiv1.ListDesktopsResponse) string {
-	return cluster.Twin(user, each(like.GetDesktops(), (*apiv1.Desktop).GetUser))
+	return cluster.Twin(user, each(s.listAlike(ctx, &apiv1.ListDesktopsRequest{User: user}), (*apiv1.Desktop).GetUser))
 }
 
 // errIfMisspelt explains an empty answer about a user, if the cause is the name's letter case.
 // A call that another node has passed on is one site's part of an answer, and may well be empty.
-func (s *server) errIfMisspelt(ctx context.Context, sites []cluster.Site, user string) error {
-	if user == "" || len(callerOf(ctx).via) > 0 {
+func (s *server) errIfMisspelt(ctx context.Context, user string) error {
+	if len(callerOf(ctx).via) > 0 {
 		return nil
 	}
-	like := s.listAlike(ctx, sites, &apiv1.ListDesktopsRequest{User: user})
-	if twin := twinAmong(user, like); twin != "" && len(like.GetUnreachableSites()) == 0 {
+	if twin := s.twinUser(ctx, user); twin != "" {
 		return errorf(connect.CodeNotFound, "there is no user %s, but there is %s: letter case matters", user, twin)
 	}
 	return nil
 }
 
-func (s *server) listAlike(ctx context.Context, sites []cluster.Site, q *apiv1.ListDesktopsRequest) *apiv1.ListDesktopsResponse {
+func (s *server) listAlike(ctx context.Context, q *apiv1.ListDesktopsRequest) []*apiv1.Desktop {
 	ctx, cancel := context.WithTimeout(ctx, twinsWithin)
 	defer cancel()
 	q.AnyCase, q.NamesOnly = true, true
-	return s.listOnce(ctx, sites, q)
+	return s.listOnce(ctx, s.sites(), q).GetDesktops()
 }
 
-func each[T, U any](all []T, name func(T) U) []U {
-	names := make([]U, len(all))
+func each[T any](all []T, name func(T) string) []string {
+	names := make([]string, len(all))
 	for i, v := range all {
 		names[i] = name(v)
 	}

@@ -47,7 +47,7 @@ func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest, unde
 			if err != nil {
 				return fmt.Errorf("user %s has a bad token: %w", c.User, err)
 			}
-			if t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE && !t.GetSignedIn() {
+			if t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE {
 				c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy()})
 			}
 		}

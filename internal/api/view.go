@@ -8,7 +8,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -26,12 +25,10 @@ type view struct {
 	hosting  site.Hosting  // empty unless this node owns the desktop
 	due      time.Duration // see Config.DueWithin
 	scale    policy.Scale
-
-	offsiteGoal recovery.Goal
 }
 
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
-	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale, recovery.GoalOf(state, s.Roster, s.Scale)}
+	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
 }
 
 // likelySites returns where the desktop is copied ahead to, unless it is being moved.
@@ -67,8 +64,6 @@ func (s *server) hosted(name string) (view, error) {
 	v, err := s.view(name)
 	if err == nil && v.hosting.Epoch == 0 {
 		err = unavailable("desktop %s has no host that is up", name)
-	} else if err == nil {
-		err = v.ErrIfRollingBack()
 	}
 	return v, err
 }

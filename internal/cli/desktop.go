@@ -36,7 +36,6 @@ func newDesktopCommand() *cobra.Command {
 		newDesktopAssignCommand(),
 		newDesktopPinCommand(),
 		newDesktopUnpinCommand(),
-		newDesktopExpectRebootCommand(),
 		newDesktopExportCommand(),
 		newDesktopImportCommand(),
 		newDesktopDeleteCommand(),
@@ -79,7 +78,7 @@ func newDesktopListCommand() *cobra.Command {
 	}
 	site, user, output := siteFilter(cmd), userFilter(cmd), jsonFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user, Brief: !cmd.Flags().Changed("json")})
+		list, err := api.ListDesktops(cmd.Context(), &apiv1.ListDesktopsRequest{Site: *site, User: *user})
 		if err != nil {
 			return err
 		}
@@ -117,9 +116,6 @@ func printDesktops(w io.Writer, desktops []*apiv1.Desktop) {
 
 // describeAsker names who asked for a move, as far as that is known.
 func describeAsker(m *apiv1.Move) string {
-	if m.GetKind() == apiv1.MoveKind_MOVE_KIND_AHEAD || m.GetKind() == apiv1.MoveKind_MOVE_KIND_RETREAT {
-		return "(ahead)"
-	}
 	if m.GetByUser() {
 		return strings.TrimSpace("user " + m.GetBy())
 	}
@@ -151,30 +147,19 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		{"epoch", fmt.Sprint(d.GetEpoch())},
 		{"guest", d.GetGuest()},
 		{"cpus", either(d.GetCpus() == 0, "", fmt.Sprint(d.GetCpus()))},
-		{"processor", d.GetProcessor()},
-		{"firmware", d.GetFirmware()},
 		{"memory", show.Bytes(d.GetMemoryBytes())},
 		{"disk", show.Bytes(d.GetDiskBytes())},
 		{"overlay", show.Bytes(d.GetOverlayBytes())},
 		{"replicas", strings.Join(d.GetReplicas(), " ")},
-		{"off-site copy", describeOffsite(d.GetOffsite())},
 		{"image", d.GetImage()},
 	}
-	var saved uint64
-	for _, m := range d.GetMoves() {
-		if m.GetState() == apiv1.MoveState_MOVE_STATE_ARRIVED { // which counts what the tries before it saved
-			saved += m.GetBytesSaved()
-		}
-	}
-	show.Table(w, slices.Concat(facts, layerRows(d.GetLayers()), progress.Saved(saved), outlookFacts(d)))
-	show.Section(w, bookingRows(d))
-	show.Section(w, expectedRows(d.GetOutlook().GetTrips()))
+	show.Table(w, append(facts, layerRows(d.GetLayers())...))
 
 	moves := [][]string{{"MOVE", "REQUESTED", "BY", "FROM", "TO", "STATE", "FREEZE", "SENT", "REASON"}}
 	for _, m := range d.GetMoves() {
 		moves = append(moves, []string{
 			m.GetId(), show.Time(m.GetRequested()), describeAsker(m), m.GetFrom(), progress.Destination(m), show.State(m.GetState()),
-			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m), kindWords[m.GetKind()]),
+			show.Duration(m.GetFreeze()), show.Bytes(m.GetBytesSent()), cmp.Or(m.GetReason(), progress.Reboot(m)),
 		})
 	}
 	show.Section(w, moves)
@@ -185,10 +170,4 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		stalls = append(stalls, []string{show.Time(s.GetEnded()), length, either(s.GetRebooted(), "yes", "no"), s.GetCause()})
 	}
 	show.Section(w, stalls)
-
-	flows := [][]string{{"FLOW TO", "PROTOCOL", "FROM PORT", "HELD AT"}}
-	for _, f := range d.GetHeldFlows() {
-		flows = append(flows, []string{f.GetTo(), f.GetProtocol(), fmt.Sprint(f.GetGuestPort()), f.GetNode()})
-	}
-	show.Section(w, flows)
 }

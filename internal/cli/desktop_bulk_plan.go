@@ -15,10 +15,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/cli/sheet"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
@@ -28,18 +26,15 @@ import (
 // An inventory is what a cluster has before a sheet changes anything.
 type inventory struct {
 	sites    []string
-	silent   []string
 	drained  map[string]bool
 	images   []*apiv1.Image
 	desktops map[string]*apiv1.Desktop
 	content  func(*apiv1.Image) (choice.Content, error)
 
-	directory ledger.State // with only the sites
-
 	siteNames, imageNames, desktopNames, userNames spelling
 }
 
-// takeInventory does without sites that are silent. A desktop that is at one seems new, and its name is then refused.
+// takeInventory needs every site, since one that is silent may have any of the desktops.
 func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) {
 	v := &inventory{drained: map[string]bool{}, desktops: map[string]*apiv1.Desktop{}, siteNames: spelling{}, imageNames: spelling{}, desktopNames: spelling{}, userNames: spelling{}}
 	status, err := api.Status(ctx, &apiv1.StatusRequest{})
@@ -67,17 +62,7 @@ func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) 
 		v.desktopNames.add(d.GetName())
 		v.userNames.add(d.GetUser())
 	}
-	v.silent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(desktops.GetUnreachableSites(), images.GetUnreachableSites()))))
-	for _, site := range v.silent {
-		if !slices.Contains(v.sites, site) {
-			v.sites = append(v.sites, site)
-			v.siteNames.add(site)
-		}
-	}
-	for _, site := range v.sites {
-		v.directory.Directory.Sites = append(v.directory.Directory.Sites, cluster.Site(site))
-	}
-	return v, err
+	return v, cmp.Or(err, incomplete(desktops.GetUnreachableSites()), incomplete(images.GetUnreachableSites()))
 }
 
 // inspectOnce asks about each image once, whichever sites have it.
@@ -106,7 +91,6 @@ type step struct {
 	wish     guestWish
 	unnamed  bool           // the wish's kind was chosen from the image
 	existing *apiv1.Desktop // or nil
-	waits    error          // for a silent site
 }
 
 // plan returns a step for each row, or else an error that joins one for each row that cannot be carried out.
@@ -131,11 +115,6 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		}
 		v.userNames.add(row.User) // so a new user's first spelling holds for their other rows
 		s := step{Row: row, existing: v.desktops[row.Name]}
-		if s.existing == nil && slices.Contains(v.silent, row.Home) {
-			s.waits = incomplete([]string{row.Home})
-		} else if registrar := v.directory.Registrar(row.Name); s.existing == nil && slices.Contains(v.silent, string(registrar)) {
-			s.waits = exitf(exitUnreachable, "desktop %s cannot be created until site %s can grant its name", row.Name, registrar)
-		}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
 		if image := v.image(row.Home, row.Image); s.wish.kind == "" && image != nil {
 			if s.wish.kind, err = v.kindOn(image, flags); err != nil {
@@ -145,10 +124,7 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 			s.unnamed = true
 		}
 		if s.wish.kind == qemu.Command {
-			s.wish.cpus, s.wish.sshKeys, s.wish.board = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys, flags.board
-			if s.wish.userData = flags.userData; row.SSHKeys != "" {
-				s.wish.sshKeys = append(strings.Split(row.SSHKeys, "\n"), flags.sshKeys...)
-			}
+			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
 		} else {
 			s.wish.profile = flags.profile
 		}
@@ -187,18 +163,16 @@ func (v *inventory) check(s step) error {
 	switch g := s.wish.choose(); {
 	case s.CPUs != 0 && g.kind == standin.Command:
 		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
-	case s.SSHKeys != "" && g.kind == standin.Command:
-		return fmt.Errorf("desktop %s is a %s, which takes no SSH key: make its guest qemu, or empty the cell", s.Name, standin.Command)
 	case s.existing != nil:
 		return s.checkExisting()
 	case v.drained[s.Home]:
 		return fmt.Errorf("site %s is drained, and takes no new desktop: see 'site undrain'", s.Home)
 	case s.Image == "":
 		return fmt.Errorf("desktop %s has no image: add an image column, or give --image", s.Name)
-	case v.image(s.Home, s.Image) == nil && !slices.Contains(v.silent, s.Home):
+	case v.image(s.Home, s.Image) == nil:
 		return fmt.Errorf("site %s has no image %s: see 'image list' and 'image push'", s.Home, s.Image)
 	case g.kind == qemu.Command:
-		return qemu.CheckHardware(int64(cmp.Or(g.memory, usualMemory)), g.args)
+		return qemu.CheckHardware(int64(g.memory), g.args)
 	}
 	return nil
 }
@@ -222,12 +196,8 @@ func (s step) checkExisting() error {
 		return fmt.Errorf("desktop %s exists, and site %s must be upgraded before its CPUs or workload can be compared", s.Name, d.GetSite())
 	case w.cpus != 0 && w.cpus != int(d.GetCpus()):
 		return differs(fmt.Sprint(d.GetCpus(), " CPUs"), fmt.Sprint(w.cpus))
-	case w.board.Firmware != "" && string(w.board.Firmware) != d.GetFirmware():
-		return differs("firmware "+d.GetFirmware(), string(w.board.Firmware))
-	case w.board.Processor != "" && string(w.board.Processor) != d.GetProcessor():
-		return differs("processor "+d.GetProcessor(), string(w.board.Processor))
-	case (w.sshKeys != nil || w.userData != "") && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys, UserData: w.userData}.Args()) != d.GetGuestArgsDigest():
-		return differs("other SSH keys or user data", "these")
+	case w.sshKeys != nil && guest.ArgsDigest(qemu.Settings{CPUs: int(d.GetCpus()), SSHKeys: w.sshKeys}.Args()) != d.GetGuestArgsDigest():
+		return differs("other SSH keys", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
 	case s.User != "" && s.User != d.GetUser() && !halfMade(d):
@@ -241,13 +211,12 @@ func (s step) checkExisting() error {
 func halfMade(d *apiv1.Desktop) bool { return d.GetUser() == "" && d.GetHomeSite() == "" }
 
 const (
-	created      = "created"
-	updated      = "updated"
-	unchanged    = "unchanged"
-	leftForLater = "left for another run"
+	created   = "created"
+	updated   = "updated"
+	unchanged = "unchanged"
 )
 
-// commute takes the row's times and days in this machine's zone. An empty cell leaves either as it is.
+// commute takes the row's times in this machine's zone. An empty cell leaves a time as it is.
 func (s step) commute() *apiv1.SetCommuteRequest {
 	leaves := func(t sheet.TimeOfDay, was *durationpb.Duration) *durationpb.Duration {
 		if !t.Known {
@@ -255,22 +224,17 @@ func (s step) commute() *apiv1.SetCommuteRequest {
 		}
 		return durationpb.New(t.SinceMidnightUTC(time.Now()))
 	}
-	q := &apiv1.SetCommuteRequest{
+	return &apiv1.SetCommuteRequest{
 		Name: s.Name, HomeSite: s.Home, WorkSite: s.Work,
 		LeavesHome: leaves(s.LeavesHome, s.existing.GetLeavesHome()), LeavesWork: leaves(s.LeavesWork, s.existing.GetLeavesWork()),
 	}
-	q.UsualDays = daysInUTC(cmp.Or(s.Days, localDays(s.existing, time.Now())), q.GetLeavesHome(), time.Now())
-	return q
 }
 
 func (s step) effect() string {
 	switch d, c := s.existing, s.commute(); {
-	case s.waits != nil:
-		return leftForLater
 	case d == nil:
 		return created
-	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()),
-		!proto.Equal(d.GetUsualDays(), c.GetUsualDays()):
+	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
 		return updated
 	}
 	return unchanged
@@ -278,8 +242,8 @@ func (s step) effect() string {
 
 func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	switch effect, g := s.effect(), s.wish.choose(); {
-	case effect == unchanged || effect == leftForLater:
-		return s.waits
+	case effect == unchanged:
+		return nil
 	case effect == created:
 		if s.unnamed && g.kind == standin.Command { // naming it would let it write over anything
 			g.kind = ""
@@ -291,12 +255,8 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	case s.User != "" && halfMade(s.existing):
 		_, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User})
 	}
-	if err != nil {
-		return err
-	}
-	set, err := api.SetCommute(ctx, s.commute())
-	if err == nil && s.Days != 0 && set.GetUsualDays() == nil {
-		return fmt.Errorf("desktop %s can have no usual days until its site is upgraded", s.Name)
+	if err == nil {
+		_, err = api.SetCommute(ctx, s.commute())
 	}
 	return err
 }

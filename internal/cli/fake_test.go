@@ -31,8 +31,7 @@ type fakeNode struct {
 	sites    []*apiv1.Site
 	desktop  *apiv1.Desktop
 	silent   []string
-	move     []*apiv1.Move  // the states that a watcher sees
-	drain    []*apiv1.Drain // likewise
+	move     []*apiv1.Move // the states that a watcher sees
 	watching func()
 	disk     *nbdtest.Disk
 	deleted  bool

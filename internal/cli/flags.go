@@ -1,12 +1,36 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
+
+// takes checks that a command has exactly the named arguments.
+func takes(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		switch {
+		case len(args) < len(names):
+			return fmt.Errorf("%s is missing", names[len(args)])
+		case len(args) > len(names):
+			return fmt.Errorf("unexpected argument %q", args[len(names)])
+		}
+		if i := slices.Index(args, ""); i >= 0 {
+			return fmt.Errorf("%s is empty", names[i])
+		}
+		return nil
+	}
+}
+
+func requiredFlag(cmd *cobra.Command, name, usage string) *string {
+	value := cmd.Flags().String(name, "", usage+" (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired(name))
+	return value
+}
 
 // lifeFlag adds --for, which unlike the usual flag for a duration takes days.
 func lifeFlag(cmd *cobra.Command, otherwise time.Duration, usage string) *time.Duration {

@@ -30,7 +30,7 @@ A node that has been removed or declared lost exits with 3, and need not be star
 			}
 			err = node.Run(cmd.Context(), cfg, cfg.Logger(cmd.ErrOrStderr()), nil)
 			if errors.Is(err, site.ErrRemoved) || errors.Is(err, site.ErrLost) {
-				return exitf(exitRefused, "%w", err)
+				return exitError{exitRefused, err}
 			}
 			return err
 		},

@@ -6,24 +6,33 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/base/release"
-	"github.com/driftdesk/driftdesk/internal/cli/portable"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
-	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 )
 
 // Run carries out a command line, without the program's name, and returns its exit code.
 // Commands take the end of ctx as an interrupt.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes ends the command as Ctrl-C does, unless under nohup
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	root := newRootCommand()
+	root.SetArgs(append([]string{}, args...)) // for nil, Cobra would read os.Args
+	root.SetOut(stdout)
+	root.SetErr(stderr)
 	root.SetFlagErrorFunc(suggestFlag)
 	prepare(root)
-	return portable.Execute(ctx, root, args, stdout, stderr)
+	cmd, err := root.ExecuteContextC(ctx)
+	return report(ctx, cmd, err)
 }
 
 func newRootCommand() *cobra.Command {
@@ -32,7 +41,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Move running desktops between edge sites",
 		Long: `Driftdesk moves a running desktop to another site with less than half a second of freeze.
 
-` + portable.ExitCodes,
+Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130 interrupted.`,
 		Example: `  driftdesk image import debian.qcow2 --name debian
   driftdesk desktop create alice --image debian
   driftdesk move alice downtown`,
@@ -40,9 +49,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(portable.Commands()...)
 	root.AddCommand(
-		newBookingCommand(),
+		newConnectCommand(),
 		newConsoleCommand(),
 		newDemoCommand(),
 		newDesktopCommand(),
@@ -50,7 +58,6 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(),
 		newEventsCommand(),
 		newImageCommand(),
-		newGuestCommand(holder.Command, holder.Main),
 		newGuestCommand(qemu.Command, qemu.Main),
 		newGuestCommand(standin.Command, standin.Main),
 		newInitCommand(),
@@ -61,14 +68,11 @@ func newRootCommand() *cobra.Command {
 		newMoveCommand(),
 		newMovesCommand(),
 		newNodeCommand(),
-		newOffsiteCommand(),
 		newOperatorCommand(),
 		newPrepareCommand(),
 		newRosterCommand(),
 		newRushCommand(),
 		newSiteCommand(),
-		newSnapshotCommand(),
-		newSSOCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
 		newUserCommand(),
@@ -86,7 +90,7 @@ func prepare(cmd *cobra.Command) {
 				return errors.New("--site is empty") // as from a variable that is not set, and it would mean every site
 			}
 			if err := run(cmd, args); err != nil {
-				return portable.Ran(suggestNames(cmd, args, err))
+				return runError{suggestNames(cmd, args, err)}
 			}
 			return nil
 		}

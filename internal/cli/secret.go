@@ -12,9 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/net/config"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // clientOutFlag adds --out to a command that issues a client file. The function returns where to report that.
@@ -25,9 +23,6 @@ func clientOutFlag(cmd *cobra.Command) func(issue func() (config.Client, error))
 			settings, err := issue()
 			if err != nil {
 				return err
-			}
-			if !settings.SignIn && !pki.IsKey(settings.Token) {
-				show.Line(cmd.ErrOrStderr(), "a node still runs the release before this one, so this is a bearer token, which nodes see: replace it after the upgrade")
 			}
 			return toml.NewEncoder(w).Encode(settings)
 		}

@@ -56,9 +56,6 @@ A user whose client file is in the folder already, and still works, is left alon
 		if err != nil {
 			return fmt.Errorf("cannot check %s: %w", path, err)
 		}
-		if err := incomplete(found.silent); err != nil {
-			show.Line(cmd.ErrOrStderr(), "%s: %v, so no new token opens a desktop that is there", path, err)
-		}
 		grants, err := found.planTokens(rows, *folder, func(row sheet.Row) {
 			show.Line(cmd.ErrOrStderr(), "%s: %v", path, row.Errorf("there is no user, so no token"))
 		})
@@ -79,8 +76,8 @@ A user whose client file is in the folder already, and still works, is left alon
 		jobs := make([]rowJob, len(grants))
 		for i, g := range grants {
 			jobs[i] = rowJob{g.Row, g.path, g.effect(), func() error {
-				if g.kept || g.waits != nil {
-					return g.waits
+				if g.kept {
+					return nil
 				}
 				return createSecret(g.path, func(w io.Writer) error {
 					settings, _, err := api.NewTokenFor(cmd.Context(), g.User, *life, g.desktops)
@@ -102,13 +99,10 @@ type grant struct {
 	sheet.Row
 	desktops []string
 	path     string
-	kept     bool  // the file is there, and opens all those desktops
-	waits    error // for the silent sites, since no other has a desktop of the user's
+	kept     bool // the file is there, and opens all those desktops
 }
 
-func (g grant) effect() string {
-	return either(g.waits != nil, leftForLater, either(g.kept, unchanged, issued))
-}
+func (g grant) effect() string { return either(g.kept, unchanged, issued) }
 
 // planTokens returns a grant for each user, or else an error that joins one for each who cannot have theirs.
 func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(sheet.Row)) (grants []grant, err error) {
@@ -125,9 +119,7 @@ func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(shee
 		} else if !planned[row.User] {
 			planned[row.User] = true
 			g := grant{Row: row, path: filepath.Join(folder, row.User+".toml")}
-			if len(owned[row.User]) == 0 && len(v.silent) > 0 {
-				g.waits = incomplete(v.silent)
-			} else if err := g.check(owned[row.User]); err != nil {
+			if err := g.check(owned[row.User]); err != nil {
 				faults = append(faults, row.Errorf("%w", err))
 			}
 			grants = append(grants, g)
@@ -149,7 +141,7 @@ func (g *grant) check(desktops []*apiv1.Desktop) error {
 	id, _ := pki.IdentifyUserToken(settings.Token) // the ID of a file that cannot be read matches no token
 	for _, d := range desktops {
 		g.desktops = append(g.desktops, d.GetName())
-		live := slices.DeleteFunc(slices.Clone(d.GetTokens()), func(t *apiv1.Token) bool { return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE || t.GetSignedIn() })
+		live := slices.DeleteFunc(slices.Clone(d.GetTokens()), func(t *apiv1.Token) bool { return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE })
 		switch {
 		case g.kept && !slices.ContainsFunc(live, func(t *apiv1.Token) bool { return t.GetId() == id.String() }):
 			return fmt.Errorf("%s exists, and does not open desktop %s: delete it to issue a new token, or take the row out", g.path, d.GetName())

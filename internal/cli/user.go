@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -15,7 +13,7 @@ import (
 
 func newUserCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "user", Short: "Remove users"}
-	cmd.AddCommand(newUserRemoveCommand(), newUserBulkRemoveCommand())
+	cmd.AddCommand(newUserRemoveCommand())
 	return cmd
 }
 
@@ -30,31 +28,28 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		Args:    takes("USER"),
 	}
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
-		return removeUser(cmd.Context(), api, cmd.OutOrStdout(), args[0])
-	})
-}
-
-func removeUser(ctx context.Context, api *client.Client, out io.Writer, user string) error {
-	revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user})
-	if err != nil {
-		return err
-	}
-	printRevoked(out, revoked.GetTokens())
-	list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, NamesOnly: true})
-	if err != nil {
-		return err
-	}
-	for _, d := range list.GetDesktops() {
-		answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName()})
+		ctx, out, user := cmd.Context(), cmd.OutOrStdout(), args[0]
+		revoked, err := api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: user})
 		if err != nil {
 			return err
 		}
-		printUser(out, answer.GetDesktop())
-	}
-	silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
-	if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
-		return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
-	}
-	show.Line(out, "user %s is removed", user)
-	return nil
+		printRevoked(out, revoked.GetTokens())
+		list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, NamesOnly: true})
+		if err != nil {
+			return err
+		}
+		for _, d := range list.GetDesktops() {
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName()})
+			if err != nil {
+				return err
+			}
+			printUser(out, answer.GetDesktop())
+		}
+		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
+		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
+			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
+		}
+		show.Line(out, "user %s is removed", user)
+		return nil
+	})
 }

@@ -24,11 +24,18 @@ func lastServed(adopted []guest.Control) (last clock.Time) {
 // noteAbsences records a stall for every desktop whenever the daemon has been dead, stopped or starved for
 // longer than a freeze may last. The agent cannot time those waits, since the requests had yet to reach it.
 func (n *node) noteAbsences(ctx context.Context) error {
+	ticker := time.NewTicker(awakeEvery)
+	defer ticker.Stop()
 	booster := pace.NewBooster(awakeEvery)
 	defer booster.Stop()
 	var awake clock.Time
 	var absent time.Duration
-	for clock.Sleep(ctx, clock.UntilBeat(awakeEvery)) == nil {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
 		n.site.Do(func() {
 			booster.Awake()
 			n.site.Agent.Awake()
@@ -52,5 +59,4 @@ func (n *node) noteAbsences(ctx context.Context) error {
 			absent = 0
 		})
 	}
-	return nil
 }

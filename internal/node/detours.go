@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -15,7 +14,7 @@ const checkDetoursEvery, detourLasts = time.Second, 3 * time.Second
 
 // watchDetours keeps the ledger told where this node has no direct path to.
 func (n *node) watchDetours(ctx context.Context) error {
-	for clock.Sleep(ctx, clock.UntilBeat(checkDetoursEvery)) == nil {
+	for clock.Sleep(ctx, checkDetoursEvery) == nil {
 		word, news := ledger.DetoursOf(n.cfg.Name, n.mail.transport.Detoured(detourLasts)), false
 		n.site.Read(func(s *ledger.State) {
 			news = s.Version >= ledger.Version4 && !slices.Equal(word.To, s.Nodes[n.cfg.Name].Detours)
@@ -26,5 +25,3 @@ func (n *node) watchDetours(ctx context.Context) error {
 	}
 	return nil
 }
-
-func (n *node) afar(to cluster.Node) cluster.Node { return n.mail.transport.Afar(to) }

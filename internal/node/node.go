@@ -23,7 +23,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -36,10 +35,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/depot"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
-	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/move"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
-	"github.com/driftdesk/driftdesk/internal/move/ferry"
 	"github.com/driftdesk/driftdesk/internal/move/receive"
 	"github.com/driftdesk/driftdesk/internal/move/send"
 	"github.com/driftdesk/driftdesk/internal/move/session"
@@ -47,7 +44,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
 	"github.com/driftdesk/driftdesk/internal/node/metrics"
@@ -61,7 +57,6 @@ type node struct {
 	log      *slog.Logger
 	hook     Hook
 	book     *roster.Book
-	signIns  *sso.Watch
 	roster   *cluster.Roster // the book's
 	identity *pki.Identity
 	witness  *witness
@@ -71,7 +66,6 @@ type node struct {
 	disk     *metrics.Disk
 	boots    *pace.Boots
 	reserve  *reserve.Reserve
-	outward  outward
 
 	served     clock.Time // when the last daemon left the adopted desktops, until that is recorded
 	mail       *mail
@@ -82,8 +76,6 @@ type node struct {
 	machines   *machine.Pool
 	site       *site.Handle
 	mover      *send.Mover
-	ferry      *ferry.Ferry
-	presence   *presence.Tracker
 	serving    atomic.Pointer[site.Handle] // site, once it has started
 }
 
@@ -174,12 +166,11 @@ func (n *node) run(ctx context.Context) error {
 			Dir: filepath.Join(n.cfg.RunDir, "guests"), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
+			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket,
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 			BesideOlder: func(ctx context.Context) bool { return n.mail.transport.AnyOlder(ctx) },
 		}),
 	}
-	n.presence = presence.NewTracker(policy.Scale(n.cfg.TimeScale).Clock(policy.UseGap))
 	opened := make(chan struct{})
 	n.machines = machine.NewPool(n.drivers, n.log, func(name string) {
 		if <-opened; n.site != nil {
@@ -192,8 +183,6 @@ func (n *node) run(ctx context.Context) error {
 	})
 	defer n.machines.Close()
 	if err = n.open(ctx); err == nil {
-		n.signIns = n.watchProvider()
-		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
 	}
 	close(opened)
@@ -202,14 +191,11 @@ func (n *node) run(ctx context.Context) error {
 	}
 
 	transfers := move.Config{
-		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Presence: n.presence, Log: n.log,
-		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale), Catalog: n.newCatalog(),
-		Tethered: n.tethered,
+		Self: n.cfg.Name, Roster: n.roster, Site: n.site, Transport: n.mail.transport, Depot: n.depot, Machines: n.machines, Log: n.log,
+		Link: n.mail.link, Shelf: n.shelf, Express: n.mail.express, Checking: n.hook.checking, Scale: policy.Scale(n.cfg.TimeScale),
 	}
 	streams := session.NewStreams(transfers)
 	defer streams.Close()
-	n.ferry = ferry.Listen(transfers)
-	defer n.ferry.Close()
 	n.mover = send.NewMover(transfers, streams)
 	n.mail.receiver = receive.Listen(transfers, n.mover.Arrived)
 	defer n.shelf.Close()
@@ -222,7 +208,6 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.mail.transport.Run(ctx) })
 	g.Go(func() error { return n.mail.members.Run(ctx) })
 	g.Go(func() error { return n.mover.Run(ctx) })
-	g.Go(func() error { return n.signIns.Run(ctx) })
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
@@ -230,12 +215,10 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.watchDetours(ctx) })
 	g.Go(func() error { return n.awaitStragglers(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })
-	g.Go(func() error { return parallel.Cores.Run(ctx, transfers.Scale.Clock(policy.Day)) })
 	g.Go(func() error { return n.mail.link.Run(ctx) })
 	g.Go(func() error { return n.mail.gateway.Run(ctx) })
 	g.Go(func() error { return n.stock.Run(ctx) })
 	g.Go(func() error { return n.maintainer.Run(ctx) })
-	g.Go(func() error { return transfers.Catalog.Run(ctx) })
 	g.Go(func() error { return n.noteAbsences(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
@@ -251,15 +234,14 @@ func (n *node) run(ctx context.Context) error {
 		g.Go(func() error { return n.serveMonitor(ctx, monitor) })
 	}
 	g.Go(func() error { return disks.Serve(ctx, guests) })
-	g.Go(func() error { return n.mail.exchange.Run(ctx) })
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
-			Notes: filepath.Join(n.cfg.DataDir, "events"), SignIns: n.signIns, BesideOlder: n.mail.transport.AnyOlder, Speaks: n.mail.transport.Speaks, Gateway: n.mail.gateway, Page: n.cfg.Page,
-			Site: n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
+			Notes: filepath.Join(n.cfg.DataDir, "events"),
+			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Advance: n.mover.Advance, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
+			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
@@ -302,16 +284,14 @@ func (n *node) open(ctx context.Context) error {
 		SpillFS: vfs.Unsynced, SpillDir: filepath.Join(n.cfg.RunDir, "spills"), MarkDir: filepath.Join(n.cfg.RunDir, "marks"),
 		Intact: n.witness.intact, Adopted: adopted, Stragglers: n.machines.Stragglers(), Send: n.mail.send, Changed: n.changed, Failed: n.fail,
 		Boot:    func(d *ledger.Desktop, done func(guest.Control, error)) { n.boot(ctx, d, done) },
-		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck, Lull: n.cfg.Lull(), Schedule: n.schedule(), Ship: n.ship,
+		PutBack: n.witness.putBack, Served: n.hasServed(), Admitted: n.admitted, Rest: pace.RestAfter, Remaining: n.remaining, Stuck: n.stuck,
 		Erase:     func(e ledger.Erasure) error { return n.erase(ctx, e) },
-		Stays:     func(d *ledger.Desktop, to cluster.Site) error { return n.mover.ErrIfStays(d, to) },
-		Speaks:    func(node cluster.Node) int { return n.mail.transport.Speaks(node) },
 		HasLayers: func(layers []page.Hash) bool { return n.maintainer.Holds(layers) },
 	})
 	if err != nil {
 		return err
 	}
-	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Afar: n.afar, Site: n.uplink})
+	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
 		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, "standbys"), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
 		FS: vfs.ForCache(handle.SlowDisk),
@@ -335,7 +315,7 @@ func (n *node) open(ctx context.Context) error {
 	n.site, n.depot = handle, depot.New(library, n.cfg.Name, n.roster, n.mail.transport, n.mail.link)
 	n.stock = depot.NewStock(n.depot, handle.Read, n.log)
 	n.maintainer = depot.NewMaintainer(n.depot, depot.Care{
-		Read: handle.Read, Aside: n.unlistedLayers, ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
+		Read: handle.Read, Aside: handle.Agent.Copies().AsideLayers, ScrubEvery: time.Duration(n.cfg.ScrubEvery), CollectAfter: time.Duration(n.cfg.CollectAfter), Log: n.log,
 	})
 	return nil
 }
@@ -381,7 +361,6 @@ func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {
 	set := n.site.Agent.Uplink()
 	return n.site.Agent.Leader(), policy.Uplink{
 		Rate: int64(cmp.Or(set.Mbit, float64(n.cfg.UplinkMbit)) * policy.Mbit), CopyAhead: !set.NoCopyAhead,
-		DownRate: int64(cmp.Or(set.DownMbit, set.Mbit, float64(n.cfg.DownlinkMbit)) * policy.Mbit),
-		OnTime:   n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
+		OnTime: n.cfg.DueWithin(), Scale: policy.Scale(n.cfg.TimeScale),
 	}
 }

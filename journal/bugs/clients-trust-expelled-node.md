@@ -10,9 +10,8 @@
 
 That left out a client that reached the expelled keys first. So before a client uses a connection, it now asks another node of its file for the removals, with no token, and reads that folder again.
 
-That still left a client that reaches no other node within a second. We held that no fix keeps a lone node usable, since such a client cannot tell the thief from a sound node that is cut off.
-It need not: it now [sends only a signature](../signed-calls.md) that names the expelled node, and no other takes that. The thief can still lie to it. Bearer tokens from bd0bd81 are as exposed as before, until they are replaced.
+**Status** open for a client that has never heard of the removal, and reaches no other node within a second. No fix is possible that keeps a lone node usable. All that such a client sees comes from keys which the thief holds, and so can be just what it would see of a sound node that is cut off. Refusing both would end `site recover` at a site's last node, and `status` at the first node of a cluster. Short certificates come to the same refusal, later.
 
 **Cost.** One header in each request, and a small file once a node has been removed. One more handshake for each command, and once a minute for a client that goes on making connections. A second's wait if all the other nodes of the file are silent.
 
-**Test.** `TestAClientShowsNoTokenToAnExpelledNodesKeys`, which also offers what the thief was sent to a real node.
+**Test.** `TestAClientShowsNoTokenToAnExpelledNodesKeys`, which also has the open part.

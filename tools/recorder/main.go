@@ -2,7 +2,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -22,11 +21,11 @@ import (
 )
 
 const (
-	day, dayMemory   = "day", 4 << 30
-	full, fullMemory = "full", 8 << 30
+	day       = "day"
+	dayMemory = 4 << 30
 )
 
-var activities = []string{"idle", "office", "heavy", day, full}
+var activities = []string{"idle", "office", "heavy", day}
 
 type options struct {
 	work, mirror, activity string
@@ -36,8 +35,6 @@ type options struct {
 	seed                   uint
 	compress               bool
 }
-
-func (o options) worksADay() bool { return o.activity == day || o.activity == full }
 
 func main() {
 	o, err := parseOptions(os.Args[1:])
@@ -53,7 +50,7 @@ func main() {
 }
 
 func parseOptions(args []string) (o options, err error) {
-	const usage = "usage: recorder [flags] WORK idle|office|heavy|day|full"
+	const usage = "usage: recorder [flags] WORK idle|office|heavy|day"
 	flags := flag.NewFlagSet("recorder", flag.ExitOnError)
 	flags.Usage = func() {
 		fmt.Fprintln(flags.Output(), usage)
@@ -62,7 +59,7 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.mirror, "mirror", "", "the Debian mirror to build the image from (default: this machine's apt source)")
 	flags.DurationVar(&o.length, "length", time.Minute, "the desktop's running time to record")
 	flags.BoolVar(&o.compress, "z", false, "compress the steps with zstd")
-	flags.TextVar(&o.memory, "memory", config.Size(0), "the guest's memory (default 2GiB, 4GiB for day and 8GiB for full)")
+	flags.TextVar(&o.memory, "memory", config.Size(0), "the guest's memory (default 2GiB, and 4GiB for a day)")
 	flags.UintVar(&o.seed, "seed", 1, "decides what a day reads and does, and in which order")
 	ticks := flags.String("ticks", "100ms", "times between scans, separated by commas and repeated in a cycle")
 	if err := flags.Parse(args); err != nil {
@@ -72,7 +69,9 @@ func parseOptions(args []string) (o options, err error) {
 		return o, errors.New(usage)
 	}
 	if o.memory == 0 {
-		o.memory = cmp.Or(map[string]config.Size{day: dayMemory, full: fullMemory}[o.activity], office.MemoryBytes)
+		if o.memory = office.MemoryBytes; o.activity == day {
+			o.memory = dayMemory
+		}
 	}
 	if o.memory < 1<<30 || o.memory%(1<<20) != 0 {
 		return o, errors.New("-memory must be whole MiB, and at least 1GiB")
@@ -87,9 +86,6 @@ func parseOptions(args []string) (o options, err error) {
 		}
 		o.ticks = append(o.ticks, tick)
 	}
-	if o.activity == full && (len(o.ticks) > 1 || o.length%o.ticks[0] != 0) {
-		return o, errors.New("full needs one time for -ticks, and a -length that is a multiple of it")
-	}
 	o.work, err = filepath.Abs(flags.Arg(0))
 	return o, err
 }
@@ -97,7 +93,7 @@ func parseOptions(args []string) (o options, err error) {
 // run records in a scratch folder, which replaces the activity's trace only once it is complete.
 func run(ctx context.Context, o options) error {
 	final := filepath.Join(o.work, "trace", o.activity)
-	if o.worksADay() {
+	if o.activity == day {
 		final += fmt.Sprint("-", o.seed)
 	}
 	scratch := final + ".new"
@@ -109,11 +105,6 @@ func run(ctx context.Context, o options) error {
 	}
 	if err := office.BuildImage(ctx, o.work, o.mirror); err != nil {
 		return err
-	}
-	if o.activity == full {
-		if err := office.GatherFiles(ctx, o.work); err != nil {
-			return err
-		}
 	}
 	if err := session(ctx, o, scratch); err != nil {
 		return fmt.Errorf("%w (the guest's console log is in %s)", errors.Join(err, context.Cause(ctx)), scratch)

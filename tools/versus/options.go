@@ -16,7 +16,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
-	"github.com/driftdesk/driftdesk/tools/internal/office"
 )
 
 const driftdeskName = "driftdesk"
@@ -31,7 +30,6 @@ type setting struct {
 	Capabilities  []string
 	Parameters    qmp.Args
 	Mirror        qmp.Args
-	TLS           bool
 	TCP           map[string]string
 }
 
@@ -41,7 +39,6 @@ type options struct {
 	settings      map[string]setting
 	paths         []path
 	trials, moves int
-	memory        int64
 	stay          time.Duration
 }
 
@@ -54,8 +51,7 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	contenders := flags.String("contenders", driftdeskName+",best", "driftdesk and names of QEMU's settings, separated by commas")
 	settings := flags.String("settings", "", "a `FILE` of QEMU's settings, in place of settings.toml")
-	links := flags.String("links", "20ms:0,80ms:1", "round trips, each with its loss in percent, or \"fast\", separated by commas")
-	flags.Int64Var(&o.memory, "memory", office.MemoryBytes>>20, "each guest's, in `MiB`")
+	links := flags.String("links", "20ms:0,80ms:1", "round trips, each with its loss in percent, separated by commas")
 	flags.IntVar(&o.trials, "trials", 3, "first visits and returns for each contender")
 	flags.DurationVar(&o.stay, "stay", time.Minute, "the least time between a first visit and its return")
 	flags.IntVar(&o.moves, "moves", 20, "further moves in a row, for Driftdesk")
@@ -68,9 +64,6 @@ func parseOptions(args []string) (o options, err error) {
 	}
 	if o.trials < 1 || o.moves < 0 || o.stay < 0 {
 		return o, errors.New("-trials must be 1 or more, and neither -moves nor -stay negative")
-	}
-	if o.memory <<= 20; o.memory <= 0 {
-		return o, errors.New("-memory must be 1 or more")
 	}
 	if o.settings, err = loadSettings(*settings); err != nil {
 		return o, fmt.Errorf("-settings: %w", err)

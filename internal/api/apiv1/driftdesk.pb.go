@@ -324,13 +324,11 @@ const (
 	DesktopFilter_DESKTOP_FILTER_STOPPED     DesktopFilter = 2
 	// Recovering, short of replicas, or with a latest move that was refused or failed.
 	DesktopFilter_DESKTOP_FILTER_TROUBLED DesktopFilter = 3
-	// Those that can be restored, which only one other filter lets through.
+	// Those that can be restored, which no other filter lets through.
 	DesktopFilter_DESKTOP_FILTER_DELETED DesktopFilter = 4
 	// Those that Site.rebooted_desktops counts, and those that Site.unreachable_desktops does.
 	DesktopFilter_DESKTOP_FILTER_REBOOTED    DesktopFilter = 10
 	DesktopFilter_DESKTOP_FILTER_UNREACHABLE DesktopFilter = 11
-	// Those whose off-site copies miss the goal, deleted or not.
-	DesktopFilter_DESKTOP_FILTER_EXPOSED DesktopFilter = 12
 )
 
 // Enum value maps for DesktopFilter.
@@ -343,7 +341,6 @@ var (
 		4:  "DESKTOP_FILTER_DELETED",
 		10: "DESKTOP_FILTER_REBOOTED",
 		11: "DESKTOP_FILTER_UNREACHABLE",
-		12: "DESKTOP_FILTER_EXPOSED",
 	}
 	DesktopFilter_value = map[string]int32{
 		"DESKTOP_FILTER_UNSPECIFIED": 0,
@@ -353,7 +350,6 @@ var (
 		"DESKTOP_FILTER_DELETED":     4,
 		"DESKTOP_FILTER_REBOOTED":    10,
 		"DESKTOP_FILTER_UNREACHABLE": 11,
-		"DESKTOP_FILTER_EXPOSED":     12,
 	}
 )
 
@@ -441,67 +437,6 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
 }
 
-// What a move is to its desktop's user.
-type MoveKind int32
-
-const (
-	// A user, an operator or a drain asked for it.
-	MoveKind_MOVE_KIND_UNSPECIFIED MoveKind = 0
-	// The cluster sent an idle desktop to where its user was expected. It does not count in the on-time share.
-	MoveKind_MOVE_KIND_AHEAD MoveKind = 1
-	// No move was needed, since the user came to where the desktop had gone ahead. It is SKIPPED, and on time.
-	MoveKind_MOVE_KIND_FOUND MoveKind = 2
-	// It was asked for while the desktop awaited its user at another site. It counts in the share only if it is late.
-	MoveKind_MOVE_KIND_CORRECTION MoveKind = 3
-	// The cluster took the desktop from an office to which its user had not come. It does not count in the share.
-	MoveKind_MOVE_KIND_RETREAT MoveKind = 4
-)
-
-// Enum value maps for MoveKind.
-var (
-	MoveKind_name = map[int32]string{
-		0: "MOVE_KIND_UNSPECIFIED",
-		1: "MOVE_KIND_AHEAD",
-		2: "MOVE_KIND_FOUND",
-		3: "MOVE_KIND_CORRECTION",
-		4: "MOVE_KIND_RETREAT",
-	}
-	MoveKind_value = map[string]int32{
-		"MOVE_KIND_UNSPECIFIED": 0,
-		"MOVE_KIND_AHEAD":       1,
-		"MOVE_KIND_FOUND":       2,
-		"MOVE_KIND_CORRECTION":  3,
-		"MOVE_KIND_RETREAT":     4,
-	}
-)
-
-func (x MoveKind) Enum() *MoveKind {
-	p := new(MoveKind)
-	*p = x
-	return p
-}
-
-func (x MoveKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (MoveKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftdesk_v1_driftdesk_proto_enumTypes[7].Descriptor()
-}
-
-func (MoveKind) Type() protoreflect.EnumType {
-	return &file_driftdesk_v1_driftdesk_proto_enumTypes[7]
-}
-
-func (x MoveKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use MoveKind.Descriptor instead.
-func (MoveKind) EnumDescriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
-}
-
 type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -525,18 +460,12 @@ type Site struct {
 	CopyAheadOff bool      `protobuf:"varint,42,opt,name=copy_ahead_off,json=copyAheadOff,proto3" json:"copy_ahead_off,omitempty"`
 	// The uplink's rate as SetUplink has set it. Zero leaves it to the nodes' files.
 	UplinkMbit float64 `protobuf:"fixed64,220,opt,name=uplink_mbit,json=uplinkMbit,proto3" json:"uplink_mbit,omitempty"`
-	// Its rate inwards, if SetUplink has set another.
-	DownlinkMbit float64 `protobuf:"fixed64,251,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
-	// Desktops are being spread over its nodes, or will be in the next lull.
-	Rebalancing bool `protobuf:"varint,252,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	// Desktops that have lost their memory to a fault in the last 24 hours.
 	RebootedDesktops uint32 `protobuf:"varint,43,opt,name=rebooted_desktops,json=rebootedDesktops,proto3" json:"rebooted_desktops,omitempty"`
 	// Desktops that should run, and have no host that is up.
 	UnreachableDesktops uint32 `protobuf:"varint,44,opt,name=unreachable_desktops,json=unreachableDesktops,proto3" json:"unreachable_desktops,omitempty"`
 	// The protocol version of its ledger, or 0 from a release that speaks at most 2.
-	Protocol uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// Unset before protocol version 4.
-	Offsite       *OffsiteCopies `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	Protocol      uint32 `protobuf:"varint,60,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,20 +598,6 @@ func (x *Site) GetUplinkMbit() float64 {
 	return 0
 }
 
-func (x *Site) GetDownlinkMbit() float64 {
-	if x != nil {
-		return x.DownlinkMbit
-	}
-	return 0
-}
-
-func (x *Site) GetRebalancing() bool {
-	if x != nil {
-		return x.Rebalancing
-	}
-	return false
-}
-
 func (x *Site) GetRebootedDesktops() uint32 {
 	if x != nil {
 		return x.RebootedDesktops
@@ -704,243 +619,6 @@ func (x *Site) GetProtocol() uint32 {
 	return 0
 }
 
-func (x *Site) GetOffsite() *OffsiteCopies {
-	if x != nil {
-		return x.Offsite
-	}
-	return nil
-}
-
-// The copies that other sites have of one site's disks. Deleted desktops that can be restored are counted too.
-type OffsiteCopies struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The greatest age that one should have.
-	Goal *durationpb.Duration `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
-	// There can be none, and so none counts as missing the goal.
-	NoOtherSite bool   `protobuf:"varint,2,opt,name=no_other_site,json=noOtherSite,proto3" json:"no_other_site,omitempty"`
-	Copied      uint32 `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
-	Uncopied    uint32 `protobuf:"varint,4,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
-	// Those that are within a quarter of the goal.
-	Fresh         uint32               `protobuf:"varint,5,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	MissingGoal   uint32               `protobuf:"varint,6,opt,name=missing_goal,json=missingGoal,proto3" json:"missing_goal,omitempty"`
-	Oldest        *durationpb.Duration `protobuf:"bytes,7,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OffsiteCopies) Reset() {
-	*x = OffsiteCopies{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffsiteCopies) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffsiteCopies) ProtoMessage() {}
-
-func (x *OffsiteCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffsiteCopies.ProtoReflect.Descriptor instead.
-func (*OffsiteCopies) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *OffsiteCopies) GetGoal() *durationpb.Duration {
-	if x != nil {
-		return x.Goal
-	}
-	return nil
-}
-
-func (x *OffsiteCopies) GetNoOtherSite() bool {
-	if x != nil {
-		return x.NoOtherSite
-	}
-	return false
-}
-
-func (x *OffsiteCopies) GetCopied() uint32 {
-	if x != nil {
-		return x.Copied
-	}
-	return 0
-}
-
-func (x *OffsiteCopies) GetUncopied() uint32 {
-	if x != nil {
-		return x.Uncopied
-	}
-	return 0
-}
-
-func (x *OffsiteCopies) GetFresh() uint32 {
-	if x != nil {
-		return x.Fresh
-	}
-	return 0
-}
-
-func (x *OffsiteCopies) GetMissingGoal() uint32 {
-	if x != nil {
-		return x.MissingGoal
-	}
-	return 0
-}
-
-func (x *OffsiteCopies) GetOldest() *durationpb.Duration {
-	if x != nil {
-		return x.Oldest
-	}
-	return nil
-}
-
-// The copy of a desktop's disk at another site, as its own site knows it.
-type OffsiteCopy struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if there is none.
-	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// It has every write from before then, and may have later ones.
-	AsOf      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	NoneSince *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=none_since,json=noneSince,proto3" json:"none_since,omitempty"`
-	// It is older than the goal, or there has been none for an eighth of that.
-	MissesGoal    bool `protobuf:"varint,4,opt,name=misses_goal,json=missesGoal,proto3" json:"misses_goal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OffsiteCopy) Reset() {
-	*x = OffsiteCopy{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffsiteCopy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffsiteCopy) ProtoMessage() {}
-
-func (x *OffsiteCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffsiteCopy.ProtoReflect.Descriptor instead.
-func (*OffsiteCopy) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *OffsiteCopy) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *OffsiteCopy) GetAsOf() *timestamppb.Timestamp {
-	if x != nil {
-		return x.AsOf
-	}
-	return nil
-}
-
-func (x *OffsiteCopy) GetNoneSince() *timestamppb.Timestamp {
-	if x != nil {
-		return x.NoneSince
-	}
-	return nil
-}
-
-func (x *OffsiteCopy) GetMissesGoal() bool {
-	if x != nil {
-		return x.MissesGoal
-	}
-	return false
-}
-
-// What 'offsite list' makes of ListDesktops and Status.
-type OffsiteReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those with no copy first, and then the oldest.
-	Desktops         []*OffsiteReport_Entry `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
-	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	NoOtherSite      bool                   `protobuf:"varint,3,opt,name=no_other_site,json=noOtherSite,proto3" json:"no_other_site,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *OffsiteReport) Reset() {
-	*x = OffsiteReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffsiteReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffsiteReport) ProtoMessage() {}
-
-func (x *OffsiteReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffsiteReport.ProtoReflect.Descriptor instead.
-func (*OffsiteReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *OffsiteReport) GetDesktops() []*OffsiteReport_Entry {
-	if x != nil {
-		return x.Desktops
-	}
-	return nil
-}
-
-func (x *OffsiteReport) GetUnreachableSites() []string {
-	if x != nil {
-		return x.UnreachableSites
-	}
-	return nil
-}
-
-func (x *OffsiteReport) GetNoOtherSite() bool {
-	if x != nil {
-		return x.NoOtherSite
-	}
-	return false
-}
-
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SITE/NAME.
@@ -959,7 +637,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +649,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +662,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Node) GetName() string {
@@ -1064,7 +742,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +754,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +767,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetName() string {
@@ -1163,7 +841,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +853,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +866,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3}
 }
 
 type ListMembersResponse struct {
@@ -1200,7 +878,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +890,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +903,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -1246,7 +924,7 @@ type InviteNodeRequest struct {
 
 func (x *InviteNodeRequest) Reset() {
 	*x = InviteNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +936,7 @@ func (x *InviteNodeRequest) String() string {
 func (*InviteNodeRequest) ProtoMessage() {}
 
 func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +949,7 @@ func (x *InviteNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeRequest.ProtoReflect.Descriptor instead.
 func (*InviteNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InviteNodeRequest) GetNode() string {
@@ -1298,7 +976,7 @@ type InviteNodeResponse struct {
 
 func (x *InviteNodeResponse) Reset() {
 	*x = InviteNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +988,7 @@ func (x *InviteNodeResponse) String() string {
 func (*InviteNodeResponse) ProtoMessage() {}
 
 func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1001,7 @@ func (x *InviteNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteNodeResponse.ProtoReflect.Descriptor instead.
 func (*InviteNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InviteNodeResponse) GetToken() string {
@@ -1355,7 +1033,7 @@ type JoinClusterRequest struct {
 
 func (x *JoinClusterRequest) Reset() {
 	*x = JoinClusterRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1045,7 @@ func (x *JoinClusterRequest) String() string {
 func (*JoinClusterRequest) ProtoMessage() {}
 
 func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1058,7 @@ func (x *JoinClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterRequest.ProtoReflect.Descriptor instead.
 func (*JoinClusterRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinClusterRequest) GetAddress() string {
@@ -1430,7 +1108,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1120,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1133,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinClusterResponse) GetCertificate() []byte {
@@ -1486,7 +1164,7 @@ type ReaddressNodeRequest struct {
 
 func (x *ReaddressNodeRequest) Reset() {
 	*x = ReaddressNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1176,7 @@ func (x *ReaddressNodeRequest) String() string {
 func (*ReaddressNodeRequest) ProtoMessage() {}
 
 func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1189,7 @@ func (x *ReaddressNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReaddressNodeRequest) GetNode() string {
@@ -1550,7 +1228,7 @@ type ReaddressNodeResponse struct {
 
 func (x *ReaddressNodeResponse) Reset() {
 	*x = ReaddressNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1240,7 @@ func (x *ReaddressNodeResponse) String() string {
 func (*ReaddressNodeResponse) ProtoMessage() {}
 
 func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1253,7 @@ func (x *ReaddressNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaddressNodeResponse.ProtoReflect.Descriptor instead.
 func (*ReaddressNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{10}
 }
 
 type ExpelNodeRequest struct {
@@ -1590,7 +1268,7 @@ type ExpelNodeRequest struct {
 
 func (x *ExpelNodeRequest) Reset() {
 	*x = ExpelNodeRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1280,7 @@ func (x *ExpelNodeRequest) String() string {
 func (*ExpelNodeRequest) ProtoMessage() {}
 
 func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1293,7 @@ func (x *ExpelNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeRequest.ProtoReflect.Descriptor instead.
 func (*ExpelNodeRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpelNodeRequest) GetNode() string {
@@ -1642,7 +1320,7 @@ type ExpelNodeResponse struct {
 
 func (x *ExpelNodeResponse) Reset() {
 	*x = ExpelNodeResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1332,7 @@ func (x *ExpelNodeResponse) String() string {
 func (*ExpelNodeResponse) ProtoMessage() {}
 
 func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1345,7 @@ func (x *ExpelNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelNodeResponse.ProtoReflect.Descriptor instead.
 func (*ExpelNodeResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpelNodeResponse) GetUnreachableSites() []string {
@@ -1693,7 +1371,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1383,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1396,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Credential) GetId() string {
@@ -1770,422 +1448,13 @@ func (x *Credential) GetExpires() *timestamppb.Timestamp {
 	return nil
 }
 
-type GetCapabilitiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetCapabilitiesRequest) Reset() {
-	*x = GetCapabilitiesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetCapabilitiesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetCapabilitiesRequest) ProtoMessage() {}
-
-func (x *GetCapabilitiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetCapabilitiesRequest.ProtoReflect.Descriptor instead.
-func (*GetCapabilitiesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
-}
-
-type GetCapabilitiesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every node takes tokens that are keys. Until then, new tokens must be bearer tokens.
-	SignedCalls bool `protobuf:"varint,1,opt,name=signed_calls,json=signedCalls,proto3" json:"signed_calls,omitempty"`
-	// Of some nodes' APIs, for a client file.
-	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetCapabilitiesResponse) Reset() {
-	*x = GetCapabilitiesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetCapabilitiesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetCapabilitiesResponse) ProtoMessage() {}
-
-func (x *GetCapabilitiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetCapabilitiesResponse.ProtoReflect.Descriptor instead.
-func (*GetCapabilitiesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *GetCapabilitiesResponse) GetSignedCalls() bool {
-	if x != nil {
-		return x.SignedCalls
-	}
-	return false
-}
-
-func (x *GetCapabilitiesResponse) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
-	}
-	return nil
-}
-
-type SetProviderRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ends single sign-on. The other settings are then ignored.
-	Off    bool   `protobuf:"varint,1,opt,name=off,proto3" json:"off,omitempty"`
-	Issuer string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	// Of a public client, which has no secret.
-	ClientId string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	// The authority of the provider's certificate in PEM, if the system's do not know it.
-	Ca string `protobuf:"bytes,4,opt,name=ca,proto3" json:"ca,omitempty"`
-	// Besides openid, and those of email, profile, groups and offline_access that the provider offers.
-	Scopes      []string `protobuf:"bytes,5,rep,name=scopes,proto3" json:"scopes,omitempty"`
-	UserClaim   string   `protobuf:"bytes,6,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`
-	GroupsClaim string   `protobuf:"bytes,7,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`
-	// The groups whose members may open their own desktops. Empty means everyone.
-	Users []string `protobuf:"bytes,8,rep,name=users,proto3" json:"users,omitempty"`
-	// The groups that give each role.
-	Viewers  []string `protobuf:"bytes,9,rep,name=viewers,proto3" json:"viewers,omitempty"`
-	Helpdesk []string `protobuf:"bytes,10,rep,name=helpdesk,proto3" json:"helpdesk,omitempty"`
-	Admins   []string `protobuf:"bytes,11,rep,name=admins,proto3" json:"admins,omitempty"`
-	// Within which someone whom the provider has removed loses access.
-	Recheck *durationpb.Duration `protobuf:"bytes,12,opt,name=recheck,proto3" json:"recheck,omitempty"`
-	// Of a sign-in.
-	Life *durationpb.Duration `protobuf:"bytes,13,opt,name=life,proto3" json:"life,omitempty"`
-	// The roster's revision.
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetProviderRequest) Reset() {
-	*x = SetProviderRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetProviderRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetProviderRequest) ProtoMessage() {}
-
-func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
-func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *SetProviderRequest) GetOff() bool {
-	if x != nil {
-		return x.Off
-	}
-	return false
-}
-
-func (x *SetProviderRequest) GetIssuer() string {
-	if x != nil {
-		return x.Issuer
-	}
-	return ""
-}
-
-func (x *SetProviderRequest) GetClientId() string {
-	if x != nil {
-		return x.ClientId
-	}
-	return ""
-}
-
-func (x *SetProviderRequest) GetCa() string {
-	if x != nil {
-		return x.Ca
-	}
-	return ""
-}
-
-func (x *SetProviderRequest) GetScopes() []string {
-	if x != nil {
-		return x.Scopes
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetUserClaim() string {
-	if x != nil {
-		return x.UserClaim
-	}
-	return ""
-}
-
-func (x *SetProviderRequest) GetGroupsClaim() string {
-	if x != nil {
-		return x.GroupsClaim
-	}
-	return ""
-}
-
-func (x *SetProviderRequest) GetUsers() []string {
-	if x != nil {
-		return x.Users
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetViewers() []string {
-	if x != nil {
-		return x.Viewers
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetHelpdesk() []string {
-	if x != nil {
-		return x.Helpdesk
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetAdmins() []string {
-	if x != nil {
-		return x.Admins
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetRecheck() *durationpb.Duration {
-	if x != nil {
-		return x.Recheck
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetLife() *durationpb.Duration {
-	if x != nil {
-		return x.Life
-	}
-	return nil
-}
-
-func (x *SetProviderRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type SetProviderResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetProviderResponse) Reset() {
-	*x = SetProviderResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetProviderResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetProviderResponse) ProtoMessage() {}
-
-func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
-func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
-}
-
-type SignInRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The desktop that is to list or confirm the caller's sign-in. Without one, the call only finds their desktops.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// With no name: where to look. Empty means every site.
-	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignInRequest) Reset() {
-	*x = SignInRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignInRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignInRequest) ProtoMessage() {}
-
-func (x *SignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
-func (*SignInRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *SignInRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *SignInRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-type SignInResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	// Empty for someone who is no operator.
-	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// With only their names, users and epochs.
-	Desktops         []*Desktop `protobuf:"bytes,3,rep,name=desktops,proto3" json:"desktops,omitempty"`
-	UnreachableSites []string   `protobuf:"bytes,4,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *SignInResponse) Reset() {
-	*x = SignInResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignInResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignInResponse) ProtoMessage() {}
-
-func (x *SignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignInResponse.ProtoReflect.Descriptor instead.
-func (*SignInResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *SignInResponse) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *SignInResponse) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *SignInResponse) GetDesktops() []*Desktop {
-	if x != nil {
-		return x.Desktops
-	}
-	return nil
-}
-
-func (x *SignInResponse) GetUnreachableSites() []string {
-	if x != nil {
-		return x.UnreachableSites
-	}
-	return nil
-}
-
 type IssueCredentialRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	Role     string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Expires  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	// For a bearer token: 26 to 64 random letters. A call that is repeated with the same ones makes no second credential.
+	// 26 to 64 random letters. A call that is repeated with the same ones makes no second credential.
 	Secret string `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
-	// In place of a secret: the public half of an Ed25519 key. The answer's token is then that key's certificate.
-	PublicKey []byte `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The roster's revision.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2194,7 +1463,7 @@ type IssueCredentialRequest struct {
 
 func (x *IssueCredentialRequest) Reset() {
 	*x = IssueCredentialRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +1475,7 @@ func (x *IssueCredentialRequest) String() string {
 func (*IssueCredentialRequest) ProtoMessage() {}
 
 func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +1488,7 @@ func (x *IssueCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialRequest.ProtoReflect.Descriptor instead.
 func (*IssueCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IssueCredentialRequest) GetOperator() string {
@@ -2250,13 +1519,6 @@ func (x *IssueCredentialRequest) GetSecret() string {
 	return ""
 }
 
-func (x *IssueCredentialRequest) GetPublicKey() []byte {
-	if x != nil {
-		return x.PublicKey
-	}
-	return nil
-}
-
 func (x *IssueCredentialRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -2276,7 +1538,7 @@ type IssueCredentialResponse struct {
 
 func (x *IssueCredentialResponse) Reset() {
 	*x = IssueCredentialResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +1550,7 @@ func (x *IssueCredentialResponse) String() string {
 func (*IssueCredentialResponse) ProtoMessage() {}
 
 func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +1563,7 @@ func (x *IssueCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCredentialResponse.ProtoReflect.Descriptor instead.
 func (*IssueCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IssueCredentialResponse) GetCredential() *Credential {
@@ -2333,7 +1595,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +1607,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +1620,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{16}
 }
 
 type ListCredentialsResponse struct {
@@ -2370,7 +1632,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +1644,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +1657,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCredentialsResponse) GetCredentials() []*Credential {
@@ -2417,7 +1679,7 @@ type RevokeCredentialsRequest struct {
 
 func (x *RevokeCredentialsRequest) Reset() {
 	*x = RevokeCredentialsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +1691,7 @@ func (x *RevokeCredentialsRequest) String() string {
 func (*RevokeCredentialsRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +1704,7 @@ func (x *RevokeCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeCredentialsRequest) GetOperator() string {
@@ -2471,15 +1733,13 @@ type RevokeCredentialsResponse struct {
 	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// The sites of which most nodes have yet to confirm that they have heard.
 	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	// The operator's sign-ins have lost their role too.
-	SignedOut     bool `protobuf:"varint,3,opt,name=signed_out,json=signedOut,proto3" json:"signed_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevokeCredentialsResponse) Reset() {
 	*x = RevokeCredentialsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +1751,7 @@ func (x *RevokeCredentialsResponse) String() string {
 func (*RevokeCredentialsResponse) ProtoMessage() {}
 
 func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +1764,7 @@ func (x *RevokeCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeCredentialsResponse) GetCredentials() []*Credential {
@@ -2519,13 +1779,6 @@ func (x *RevokeCredentialsResponse) GetUnreachableSites() []string {
 		return x.UnreachableSites
 	}
 	return nil
-}
-
-func (x *RevokeCredentialsResponse) GetSignedOut() bool {
-	if x != nil {
-		return x.SignedOut
-	}
-	return false
 }
 
 type Image struct {
@@ -2543,7 +1796,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +1808,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +1821,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Image) GetName() string {
@@ -2641,23 +1894,10 @@ type Desktop struct {
 	// As in SetCommuteRequest.
 	LeavesHome *durationpb.Duration `protobuf:"bytes,70,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
 	LeavesWork *durationpb.Duration `protobuf:"bytes,71,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
-	UsualDays  *Weekdays            `protobuf:"bytes,230,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
-	// For the dates that have yet to end, in order.
-	Bookings []*Booking `protobuf:"bytes,231,rep,name=bookings,proto3" json:"bookings,omitempty"`
-	// As in ExpectRebootRequest, until it has come or its time has passed.
-	ExpectedReboot *Span `protobuf:"bytes,232,opt,name=expected_reboot,json=expectedReboot,proto3" json:"expected_reboot,omitempty"`
-	// When it came here ahead of its user, if they have yet to follow.
-	CameAhead *timestamppb.Timestamp `protobuf:"bytes,233,opt,name=came_ahead,json=cameAhead,proto3" json:"came_ahead,omitempty"`
-	// Only GetDesktop sets it.
-	Outlook *Outlook `protobuf:"bytes,234,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// Set while it is deleted.
 	Deletion *Deletion `protobuf:"bytes,32,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// A virtual machine's processors.
 	Cpus uint32 `protobuf:"varint,50,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	// Of a qemu guest: bios, uefi or secure-boot. Neither this nor the next counts in guest_args_digest.
-	Firmware string `protobuf:"bytes,260,opt,name=firmware,proto3" json:"firmware,omitempty"`
-	// Of a qemu guest: x86-64-v2 or x86-64-v3.
-	Processor string `protobuf:"bytes,261,opt,name=processor,proto3" json:"processor,omitempty"`
 	// The first 8 bytes of the SHA-256 of the guest_args that it was created with, in hexadecimal.
 	GuestArgsDigest string `protobuf:"bytes,51,opt,name=guest_args_digest,json=guestArgsDigest,proto3" json:"guest_args_digest,omitempty"`
 	// It is stopped because its guest shut itself down, and not by an operator's order.
@@ -2667,18 +1907,14 @@ type Desktop struct {
 	// Why it is held or recovering, as a clause such as "its process does not answer". Empty for the moment of a cutover.
 	Trouble string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// While its host is down, about when it will boot on another node unless that returns.
-	FailsOver *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
-	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
-	HeldFlows []*HeldFlow `protobuf:"bytes,240,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
-	// Unset until its first boot, and before protocol version 4.
-	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	FailsOver     *timestamppb.Timestamp `protobuf:"bytes,221,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Desktop) Reset() {
 	*x = Desktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +1926,7 @@ func (x *Desktop) String() string {
 func (*Desktop) ProtoMessage() {}
 
 func (x *Desktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +1939,7 @@ func (x *Desktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Desktop.ProtoReflect.Descriptor instead.
 func (*Desktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Desktop) GetName() string {
@@ -2860,41 +2096,6 @@ func (x *Desktop) GetLeavesWork() *durationpb.Duration {
 	return nil
 }
 
-func (x *Desktop) GetUsualDays() *Weekdays {
-	if x != nil {
-		return x.UsualDays
-	}
-	return nil
-}
-
-func (x *Desktop) GetBookings() []*Booking {
-	if x != nil {
-		return x.Bookings
-	}
-	return nil
-}
-
-func (x *Desktop) GetExpectedReboot() *Span {
-	if x != nil {
-		return x.ExpectedReboot
-	}
-	return nil
-}
-
-func (x *Desktop) GetCameAhead() *timestamppb.Timestamp {
-	if x != nil {
-		return x.CameAhead
-	}
-	return nil
-}
-
-func (x *Desktop) GetOutlook() *Outlook {
-	if x != nil {
-		return x.Outlook
-	}
-	return nil
-}
-
 func (x *Desktop) GetDeletion() *Deletion {
 	if x != nil {
 		return x.Deletion
@@ -2907,20 +2108,6 @@ func (x *Desktop) GetCpus() uint32 {
 		return x.Cpus
 	}
 	return 0
-}
-
-func (x *Desktop) GetFirmware() string {
-	if x != nil {
-		return x.Firmware
-	}
-	return ""
-}
-
-func (x *Desktop) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
 }
 
 func (x *Desktop) GetGuestArgsDigest() string {
@@ -2958,91 +2145,6 @@ func (x *Desktop) GetFailsOver() *timestamppb.Timestamp {
 	return nil
 }
 
-func (x *Desktop) GetHeldFlows() []*HeldFlow {
-	if x != nil {
-		return x.HeldFlows
-	}
-	return nil
-}
-
-func (x *Desktop) GetOffsite() *OffsiteCopy {
-	if x != nil {
-		return x.Offsite
-	}
-	return nil
-}
-
-// A HeldFlow still leaves from the node at which a guest opened it.
-type HeldFlow struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// "tcp" or "udp".
-	Protocol string `protobuf:"bytes,1,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// The far end's address and port.
-	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	GuestPort     uint32 `protobuf:"varint,3,opt,name=guest_port,json=guestPort,proto3" json:"guest_port,omitempty"`
-	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeldFlow) Reset() {
-	*x = HeldFlow{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeldFlow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeldFlow) ProtoMessage() {}
-
-func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
-func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *HeldFlow) GetProtocol() string {
-	if x != nil {
-		return x.Protocol
-	}
-	return ""
-}
-
-func (x *HeldFlow) GetTo() string {
-	if x != nil {
-		return x.To
-	}
-	return ""
-}
-
-func (x *HeldFlow) GetGuestPort() uint32 {
-	if x != nil {
-		return x.GuestPort
-	}
-	return 0
-}
-
-func (x *HeldFlow) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
 type Deletion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -3055,7 +2157,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +2169,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +2182,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Deletion) GetOperator() string {
@@ -3122,7 +2224,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +2236,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +2249,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Erasure) GetDesktop() string {
@@ -3203,7 +2305,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +2317,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +2330,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Pin) GetOperator() string {
@@ -3254,23 +2356,21 @@ func (x *Pin) GetSince() *timestamppb.Timestamp {
 
 // A user's token, without its secret.
 type Token struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	User     string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	State    TokenState             `protobuf:"varint,3,opt,name=state,proto3,enum=driftdesk.v1.TokenState" json:"state,omitempty"`
-	Issued   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
-	IssuedBy string                 `protobuf:"bytes,5,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
-	Expires  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires,proto3" json:"expires,omitempty"`
-	Desktops []string               `protobuf:"bytes,7,rep,name=desktops,proto3" json:"desktops,omitempty"`
-	// It is a sign-in at the cluster's provider, which gives way to other tokens, and which no other desktop inherits.
-	SignedIn      bool `protobuf:"varint,8,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	State         TokenState             `protobuf:"varint,3,opt,name=state,proto3,enum=driftdesk.v1.TokenState" json:"state,omitempty"`
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	IssuedBy      string                 `protobuf:"bytes,5,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
+	Expires       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Desktops      []string               `protobuf:"bytes,7,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +2382,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +2395,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Token) GetId() string {
@@ -3347,13 +2447,6 @@ func (x *Token) GetDesktops() []string {
 	return nil
 }
 
-func (x *Token) GetSignedIn() bool {
-	if x != nil {
-		return x.SignedIn
-	}
-	return false
-}
-
 type Stall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ended    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -3368,7 +2461,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +2473,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +2486,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stall) GetEnded() *timestamppb.Timestamp {
@@ -3476,8 +2569,6 @@ type Move struct {
 	LastDeltaBytes uint64 `protobuf:"varint,31,opt,name=last_delta_bytes,json=lastDeltaBytes,proto3" json:"last_delta_bytes,omitempty"`
 	// What one plain copy of the memory and the overlay would have sent.
 	WholeBytes uint64 `protobuf:"varint,32,opt,name=whole_bytes,json=wholeBytes,proto3" json:"whole_bytes,omitempty"`
-	// What other images than the desktop's own supplied to the move and to the copying ahead for it, before compression. It is set once the move has ended.
-	BytesSaved uint64 `protobuf:"varint,237,opt,name=bytes_saved,json=bytesSaved,proto3" json:"bytes_saved,omitempty"`
 	// Set if the desktop rebooted while the move was under way, and so lost its memory.
 	Reboot *Stall `protobuf:"bytes,40,opt,name=reboot,proto3" json:"reboot,omitempty"`
 	// The desktop's user, if it has one.
@@ -3490,15 +2581,14 @@ type Move struct {
 	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
 	InDoubt bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The source's checksum of the memory is that of its full hash, which trusts no tracker. Only the command line sets it, from GetFullHash.
-	FullyHashed   bool     `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
-	Kind          MoveKind `protobuf:"varint,230,opt,name=kind,proto3,enum=driftdesk.v1.MoveKind" json:"kind,omitempty"`
+	FullyHashed   bool `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +2600,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +2613,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetId() string {
@@ -3722,13 +2812,6 @@ func (x *Move) GetWholeBytes() uint64 {
 	return 0
 }
 
-func (x *Move) GetBytesSaved() uint64 {
-	if x != nil {
-		return x.BytesSaved
-	}
-	return 0
-}
-
 func (x *Move) GetReboot() *Stall {
 	if x != nil {
 		return x.Reboot
@@ -3778,13 +2861,6 @@ func (x *Move) GetFullyHashed() bool {
 	return false
 }
 
-func (x *Move) GetKind() MoveKind {
-	if x != nil {
-		return x.Kind
-	}
-	return MoveKind_MOVE_KIND_UNSPECIFIED
-}
-
 // Where a move's time went. The three parts add up to what it took.
 type TimeSpent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3803,7 +2879,7 @@ type TimeSpent struct {
 
 func (x *TimeSpent) Reset() {
 	*x = TimeSpent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +2891,7 @@ func (x *TimeSpent) String() string {
 func (*TimeSpent) ProtoMessage() {}
 
 func (x *TimeSpent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +2904,7 @@ func (x *TimeSpent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
 func (*TimeSpent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TimeSpent) GetQueued() *durationpb.Duration {
@@ -3879,7 +2955,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +2967,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +2980,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -3940,7 +3016,7 @@ type ObserveSiteRequest struct {
 
 func (x *ObserveSiteRequest) Reset() {
 	*x = ObserveSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +3028,7 @@ func (x *ObserveSiteRequest) String() string {
 func (*ObserveSiteRequest) ProtoMessage() {}
 
 func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +3041,7 @@ func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ObserveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObserveSiteRequest) GetSite() string {
@@ -3996,7 +3072,7 @@ type ObserveSiteResponse struct {
 
 func (x *ObserveSiteResponse) Reset() {
 	*x = ObserveSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +3084,7 @@ func (x *ObserveSiteResponse) String() string {
 func (*ObserveSiteResponse) ProtoMessage() {}
 
 func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +3097,7 @@ func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteResponse.ProtoReflect.Descriptor instead.
 func (*ObserveSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObserveSiteResponse) GetSite() *Site {
@@ -4070,7 +3146,7 @@ type LinkLoad struct {
 
 func (x *LinkLoad) Reset() {
 	*x = LinkLoad{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +3158,7 @@ func (x *LinkLoad) String() string {
 func (*LinkLoad) ProtoMessage() {}
 
 func (x *LinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +3171,7 @@ func (x *LinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
 func (*LinkLoad) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkLoad) GetCapacity() uint64 {
@@ -4141,7 +3217,7 @@ type WatchSitesRequest struct {
 
 func (x *WatchSitesRequest) Reset() {
 	*x = WatchSitesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +3229,7 @@ func (x *WatchSitesRequest) String() string {
 func (*WatchSitesRequest) ProtoMessage() {}
 
 func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +3242,7 @@ func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesRequest.ProtoReflect.Descriptor instead.
 func (*WatchSitesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
 }
 
 type WatchSitesResponse struct {
@@ -4185,7 +3261,7 @@ type WatchSitesResponse struct {
 
 func (x *WatchSitesResponse) Reset() {
 	*x = WatchSitesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +3273,7 @@ func (x *WatchSitesResponse) String() string {
 func (*WatchSitesResponse) ProtoMessage() {}
 
 func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +3286,7 @@ func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesResponse.ProtoReflect.Descriptor instead.
 func (*WatchSitesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchSitesResponse) GetNode() string {
@@ -4271,7 +3347,7 @@ type SearchDesktopsRequest struct {
 
 func (x *SearchDesktopsRequest) Reset() {
 	*x = SearchDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +3359,7 @@ func (x *SearchDesktopsRequest) String() string {
 func (*SearchDesktopsRequest) ProtoMessage() {}
 
 func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +3372,7 @@ func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SearchDesktopsRequest) GetQuery() string {
@@ -4368,7 +3444,7 @@ type SearchDesktopsResponse struct {
 
 func (x *SearchDesktopsResponse) Reset() {
 	*x = SearchDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +3456,7 @@ func (x *SearchDesktopsResponse) String() string {
 func (*SearchDesktopsResponse) ProtoMessage() {}
 
 func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +3469,7 @@ func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SearchDesktopsResponse) GetDesktops() []*DesktopSummary {
@@ -4444,15 +3520,14 @@ type DesktopSummary struct {
 	Pinned   bool      `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deletion *Deletion `protobuf:"bytes,14,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// As in Desktop.
-	Trouble       string       `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Offsite       *OffsiteCopy `protobuf:"bytes,210,opt,name=offsite,proto3" json:"offsite,omitempty"`
+	Trouble       string `protobuf:"bytes,220,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesktopSummary) Reset() {
 	*x = DesktopSummary{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +3539,7 @@ func (x *DesktopSummary) String() string {
 func (*DesktopSummary) ProtoMessage() {}
 
 func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +3552,7 @@ func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopSummary.ProtoReflect.Descriptor instead.
 func (*DesktopSummary) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DesktopSummary) GetName() string {
@@ -4585,13 +3660,6 @@ func (x *DesktopSummary) GetTrouble() string {
 	return ""
 }
 
-func (x *DesktopSummary) GetOffsite() *OffsiteCopy {
-	if x != nil {
-		return x.Offsite
-	}
-	return nil
-}
-
 // A field that is not set matches every move.
 type ListMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4620,7 +3688,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +3700,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +3713,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListMovesRequest) GetSite() string {
@@ -4750,7 +3818,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +3830,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +3843,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -4833,7 +3901,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +3913,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +3926,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Traffic) GetStart() *timestamppb.Timestamp {
@@ -4907,7 +3975,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +3987,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +4000,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LinkUse) GetMoveBytes() uint64 {
@@ -4991,7 +4059,7 @@ type ReportRushRequest struct {
 
 func (x *ReportRushRequest) Reset() {
 	*x = ReportRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +4071,7 @@ func (x *ReportRushRequest) String() string {
 func (*ReportRushRequest) ProtoMessage() {}
 
 func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +4084,7 @@ func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushRequest.ProtoReflect.Descriptor instead.
 func (*ReportRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportRushRequest) GetSince() *timestamppb.Timestamp {
@@ -5068,7 +4136,7 @@ type ReportRushResponse struct {
 
 func (x *ReportRushResponse) Reset() {
 	*x = ReportRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +4148,7 @@ func (x *ReportRushResponse) String() string {
 func (*ReportRushResponse) ProtoMessage() {}
 
 func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +4161,7 @@ func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushResponse.ProtoReflect.Descriptor instead.
 func (*ReportRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRushResponse) GetSince() *timestamppb.Timestamp {
@@ -5196,27 +4264,21 @@ type MoveFigures struct {
 	// Of the late ones, those that were refused or failed, and those that are still in flight.
 	RefusedOrFailed uint32 `protobuf:"varint,4,opt,name=refused_or_failed,json=refusedOrFailed,proto3" json:"refused_or_failed,omitempty"`
 	Overdue         uint32 `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// See PUNCTUALITY_UNSPECIFIED. It leaves out moves ahead and their corrections.
+	// See PUNCTUALITY_UNSPECIFIED.
 	Uncounted uint32 `protobuf:"varint,6,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	// Of those that count and have arrived.
 	Wait      *Spread `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	Freeze    *Spread `protobuf:"bytes,8,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	BytesSent uint64  `protobuf:"varint,9,opt,name=bytes_sent,json=bytesSent,proto3" json:"bytes_sent,omitempty"`
-	// As in Move, for all that have arrived.
-	BytesSaved uint64 `protobuf:"varint,237,opt,name=bytes_saved,json=bytesSaved,proto3" json:"bytes_saved,omitempty"`
 	// Summed over those that count, with the link and the cause that took the most.
-	TimeSpent *TimeSpent `protobuf:"bytes,10,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
-	// The moves ahead that arrived, and the two ways in which such a guess is settled. See MoveKind.
-	MovedAhead    uint32 `protobuf:"varint,230,opt,name=moved_ahead,json=movedAhead,proto3" json:"moved_ahead,omitempty"`
-	Found         uint32 `protobuf:"varint,231,opt,name=found,proto3" json:"found,omitempty"`
-	WrongGuesses  uint32 `protobuf:"varint,232,opt,name=wrong_guesses,json=wrongGuesses,proto3" json:"wrong_guesses,omitempty"`
+	TimeSpent     *TimeSpent `protobuf:"bytes,10,opt,name=time_spent,json=timeSpent,proto3" json:"time_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveFigures) Reset() {
 	*x = MoveFigures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +4290,7 @@ func (x *MoveFigures) String() string {
 func (*MoveFigures) ProtoMessage() {}
 
 func (x *MoveFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +4303,7 @@ func (x *MoveFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFigures.ProtoReflect.Descriptor instead.
 func (*MoveFigures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MoveFigures) GetOnTime() uint32 {
@@ -5307,39 +4369,11 @@ func (x *MoveFigures) GetBytesSent() uint64 {
 	return 0
 }
 
-func (x *MoveFigures) GetBytesSaved() uint64 {
-	if x != nil {
-		return x.BytesSaved
-	}
-	return 0
-}
-
 func (x *MoveFigures) GetTimeSpent() *TimeSpent {
 	if x != nil {
 		return x.TimeSpent
 	}
 	return nil
-}
-
-func (x *MoveFigures) GetMovedAhead() uint32 {
-	if x != nil {
-		return x.MovedAhead
-	}
-	return 0
-}
-
-func (x *MoveFigures) GetFound() uint32 {
-	if x != nil {
-		return x.Found
-	}
-	return 0
-}
-
-func (x *MoveFigures) GetWrongGuesses() uint32 {
-	if x != nil {
-		return x.WrongGuesses
-	}
-	return 0
 }
 
 type Spread struct {
@@ -5353,7 +4387,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +4399,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +4412,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Spread) GetMedian() *durationpb.Duration {
@@ -5426,7 +4460,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +4472,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +4485,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LinkReport) GetSite() string {
@@ -5528,7 +4562,7 @@ type MeasureRushRequest struct {
 
 func (x *MeasureRushRequest) Reset() {
 	*x = MeasureRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +4574,7 @@ func (x *MeasureRushRequest) String() string {
 func (*MeasureRushRequest) ProtoMessage() {}
 
 func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +4587,7 @@ func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MeasureRushRequest) GetThisSite() bool {
@@ -5588,7 +4622,7 @@ type MeasureRushResponse struct {
 
 func (x *MeasureRushResponse) Reset() {
 	*x = MeasureRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +4634,7 @@ func (x *MeasureRushResponse) String() string {
 func (*MeasureRushResponse) ProtoMessage() {}
 
 func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +4647,7 @@ func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushResponse.ProtoReflect.Descriptor instead.
 func (*MeasureRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MeasureRushResponse) GetTime() *timestamppb.Timestamp {
@@ -5689,7 +4723,7 @@ type SlowRoute struct {
 
 func (x *SlowRoute) Reset() {
 	*x = SlowRoute{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +4735,7 @@ func (x *SlowRoute) String() string {
 func (*SlowRoute) ProtoMessage() {}
 
 func (x *SlowRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +4748,7 @@ func (x *SlowRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRoute.ProtoReflect.Descriptor instead.
 func (*SlowRoute) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SlowRoute) GetSite() string {
@@ -5753,26 +4787,20 @@ func (x *SlowRoute) GetWait() *durationpb.Duration {
 }
 
 type SiteMeasures struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Nodes uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	// The link's rate outwards, and inwards. Zero for the second means the same.
-	Mbit         float64 `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	DownlinkMbit float64 `protobuf:"fixed64,5,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
-	CopyAhead    bool    `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes     uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Mbit      float64                `protobuf:"fixed64,3,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	CopyAhead bool                   `protobuf:"varint,4,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
 	// It is drained, or its moves are paused.
-	Closed bool `protobuf:"varint,220,opt,name=closed,proto3" json:"closed,omitempty"`
-	// Through the last day, oldest first.
-	CoreUse []*CoreUse `protobuf:"bytes,6,rep,name=core_use,json=coreUse,proto3" json:"core_use,omitempty"`
-	// For how long one move takes all the cores that it has to spare. Zero if that has not shown.
-	MoveCost      *durationpb.Duration `protobuf:"bytes,7,opt,name=move_cost,json=moveCost,proto3" json:"move_cost,omitempty"`
+	Closed        bool `protobuf:"varint,220,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteMeasures) Reset() {
 	*x = SiteMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +4812,7 @@ func (x *SiteMeasures) String() string {
 func (*SiteMeasures) ProtoMessage() {}
 
 func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +4825,7 @@ func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMeasures.ProtoReflect.Descriptor instead.
 func (*SiteMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SiteMeasures) GetName() string {
@@ -5821,13 +4849,6 @@ func (x *SiteMeasures) GetMbit() float64 {
 	return 0
 }
 
-func (x *SiteMeasures) GetDownlinkMbit() float64 {
-	if x != nil {
-		return x.DownlinkMbit
-	}
-	return 0
-}
-
 func (x *SiteMeasures) GetCopyAhead() bool {
 	if x != nil {
 		return x.CopyAhead
@@ -5840,81 +4861,6 @@ func (x *SiteMeasures) GetClosed() bool {
 		return x.Closed
 	}
 	return false
-}
-
-func (x *SiteMeasures) GetCoreUse() []*CoreUse {
-	if x != nil {
-		return x.CoreUse
-	}
-	return nil
-}
-
-func (x *SiteMeasures) GetMoveCost() *durationpb.Duration {
-	if x != nil {
-		return x.MoveCost
-	}
-	return nil
-}
-
-type CoreUse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Start  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	Length *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
-	// The share of the nodes' cores, from 0 to 1, desktops' own work included.
-	Busy          float64 `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CoreUse) Reset() {
-	*x = CoreUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CoreUse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CoreUse) ProtoMessage() {}
-
-func (x *CoreUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CoreUse.ProtoReflect.Descriptor instead.
-func (*CoreUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
-}
-
-func (x *CoreUse) GetStart() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *CoreUse) GetLength() *durationpb.Duration {
-	if x != nil {
-		return x.Length
-	}
-	return nil
-}
-
-func (x *CoreUse) GetBusy() float64 {
-	if x != nil {
-		return x.Busy
-	}
-	return 0
 }
 
 // All bytes but the memory's are after encoding. A figure that its host has not measured is zero, or left out.
@@ -5937,16 +4883,14 @@ type DesktopMeasures struct {
 	ChurnBytesPerSecond float64  `protobuf:"fixed64,10,opt,name=churn_bytes_per_second,json=churnBytesPerSecond,proto3" json:"churn_bytes_per_second,omitempty"`
 	StandbySites        []string `protobuf:"bytes,11,rep,name=standby_sites,json=standbySites,proto3" json:"standby_sites,omitempty"`
 	// By site, without the hot bytes.
-	LackingBytes map[string]uint64 `protobuf:"bytes,12,rep,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Its site and its pin let it move ahead of its user.
-	MayGoAhead    bool `protobuf:"varint,13,opt,name=may_go_ahead,json=mayGoAhead,proto3" json:"may_go_ahead,omitempty"`
+	LackingBytes  map[string]uint64 `protobuf:"bytes,12,rep,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesktopMeasures) Reset() {
 	*x = DesktopMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +4902,7 @@ func (x *DesktopMeasures) String() string {
 func (*DesktopMeasures) ProtoMessage() {}
 
 func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +4915,7 @@ func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopMeasures.ProtoReflect.Descriptor instead.
 func (*DesktopMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DesktopMeasures) GetName() string {
@@ -6058,30 +5002,21 @@ func (x *DesktopMeasures) GetLackingBytes() map[string]uint64 {
 	return nil
 }
 
-func (x *DesktopMeasures) GetMayGoAhead() bool {
-	if x != nil {
-		return x.MayGoAhead
-	}
-	return false
-}
-
 type ForecastRushRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset means 24 hours. At most 7 days.
 	Ahead *durationpb.Duration `protobuf:"bytes,1,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	// Supposes other rates for these sites' links. Of unequal directions, the faster is never lowered.
+	// Supposes other rates for these sites' links.
 	LinkMbit map[string]float64 `protobuf:"bytes,2,rep,name=link_mbit,json=linkMbit,proto3" json:"link_mbit,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Supposes so many times today's commuters. Zero means 1.
-	Commuters float64 `protobuf:"fixed64,3,opt,name=commuters,proto3" json:"commuters,omitempty"`
-	// Supposes that each desktop has this much more to send after the next night, as for a patch and a reboot.
-	PatchBytes    uint64 `protobuf:"varint,4,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
+	Commuters     float64 `protobuf:"fixed64,3,opt,name=commuters,proto3" json:"commuters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForecastRushRequest) Reset() {
 	*x = ForecastRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6093,7 +5028,7 @@ func (x *ForecastRushRequest) String() string {
 func (*ForecastRushRequest) ProtoMessage() {}
 
 func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6106,7 +5041,7 @@ func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushRequest.ProtoReflect.Descriptor instead.
 func (*ForecastRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ForecastRushRequest) GetAhead() *durationpb.Duration {
@@ -6126,13 +5061,6 @@ func (x *ForecastRushRequest) GetLinkMbit() map[string]float64 {
 func (x *ForecastRushRequest) GetCommuters() float64 {
 	if x != nil {
 		return x.Commuters
-	}
-	return 0
-}
-
-func (x *ForecastRushRequest) GetPatchBytes() uint64 {
-	if x != nil {
-		return x.PatchBytes
 	}
 	return 0
 }
@@ -6162,7 +5090,7 @@ type ForecastRushResponse struct {
 
 func (x *ForecastRushResponse) Reset() {
 	*x = ForecastRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6174,7 +5102,7 @@ func (x *ForecastRushResponse) String() string {
 func (*ForecastRushResponse) ProtoMessage() {}
 
 func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6187,7 +5115,7 @@ func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushResponse.ProtoReflect.Descriptor instead.
 func (*ForecastRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForecastRushResponse) GetExpected() *ReportRushResponse {
@@ -6256,10 +5184,8 @@ type SiteForecast struct {
 	// Unset for a direction with no move.
 	In  *LinkDemand `protobuf:"bytes,5,opt,name=in,proto3" json:"in,omitempty"`
 	Out *LinkDemand `protobuf:"bytes,6,opt,name=out,proto3" json:"out,omitempty"`
-	// The link's rate in its slower direction, as set or supposed, and then in each.
-	Mbit    float64 `protobuf:"fixed64,7,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	InMbit  float64 `protobuf:"fixed64,10,opt,name=in_mbit,json=inMbit,proto3" json:"in_mbit,omitempty"`
-	OutMbit float64 `protobuf:"fixed64,11,opt,name=out_mbit,json=outMbit,proto3" json:"out_mbit,omitempty"`
+	// The link's rate, as set or supposed.
+	Mbit float64 `protobuf:"fixed64,7,opt,name=mbit,proto3" json:"mbit,omitempty"`
 	// For a site under 97%: the rate that reaches that if no other link is short, or zero if none does.
 	NeededMbit float64 `protobuf:"fixed64,8,opt,name=needed_mbit,json=neededMbit,proto3" json:"needed_mbit,omitempty"`
 	// Of the late moves, those that the links would carry in time. They are expected to be late since such moves lately were.
@@ -6270,7 +5196,7 @@ type SiteForecast struct {
 
 func (x *SiteForecast) Reset() {
 	*x = SiteForecast{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6282,7 +5208,7 @@ func (x *SiteForecast) String() string {
 func (*SiteForecast) ProtoMessage() {}
 
 func (x *SiteForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +5221,7 @@ func (x *SiteForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteForecast.ProtoReflect.Descriptor instead.
 func (*SiteForecast) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SiteForecast) GetSite() string {
@@ -6347,20 +5273,6 @@ func (x *SiteForecast) GetMbit() float64 {
 	return 0
 }
 
-func (x *SiteForecast) GetInMbit() float64 {
-	if x != nil {
-		return x.InMbit
-	}
-	return 0
-}
-
-func (x *SiteForecast) GetOutMbit() float64 {
-	if x != nil {
-		return x.OutMbit
-	}
-	return 0
-}
-
 func (x *SiteForecast) GetNeededMbit() float64 {
 	if x != nil {
 		return x.NeededMbit
@@ -6388,7 +5300,7 @@ type LinkDemand struct {
 
 func (x *LinkDemand) Reset() {
 	*x = LinkDemand{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6400,7 +5312,7 @@ func (x *LinkDemand) String() string {
 func (*LinkDemand) ProtoMessage() {}
 
 func (x *LinkDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6413,7 +5325,7 @@ func (x *LinkDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDemand.ProtoReflect.Descriptor instead.
 func (*LinkDemand) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LinkDemand) GetDueBytes() uint64 {
@@ -6448,7 +5360,7 @@ type ListStandbysRequest struct {
 
 func (x *ListStandbysRequest) Reset() {
 	*x = ListStandbysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +5372,7 @@ func (x *ListStandbysRequest) String() string {
 func (*ListStandbysRequest) ProtoMessage() {}
 
 func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +5385,7 @@ func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysRequest.ProtoReflect.Descriptor instead.
 func (*ListStandbysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListStandbysRequest) GetName() string {
@@ -6504,7 +5416,7 @@ type ListStandbysResponse struct {
 
 func (x *ListStandbysResponse) Reset() {
 	*x = ListStandbysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +5428,7 @@ func (x *ListStandbysResponse) String() string {
 func (*ListStandbysResponse) ProtoMessage() {}
 
 func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6529,7 +5441,7 @@ func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysResponse.ProtoReflect.Descriptor instead.
 func (*ListStandbysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListStandbysResponse) GetStandbys() []*Standby {
@@ -6573,7 +5485,7 @@ type StandbyContent struct {
 
 func (x *StandbyContent) Reset() {
 	*x = StandbyContent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6585,7 +5497,7 @@ func (x *StandbyContent) String() string {
 func (*StandbyContent) ProtoMessage() {}
 
 func (x *StandbyContent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6598,7 +5510,7 @@ func (x *StandbyContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyContent.ProtoReflect.Descriptor instead.
 func (*StandbyContent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StandbyContent) GetDiskRoot() []byte {
@@ -6645,7 +5557,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6657,7 +5569,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +5582,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Standby) GetSite() string {
@@ -6737,7 +5649,7 @@ type GetImageSkewRequest struct {
 
 func (x *GetImageSkewRequest) Reset() {
 	*x = GetImageSkewRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6749,7 +5661,7 @@ func (x *GetImageSkewRequest) String() string {
 func (*GetImageSkewRequest) ProtoMessage() {}
 
 func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6762,7 +5674,7 @@ func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewRequest.ProtoReflect.Descriptor instead.
 func (*GetImageSkewRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
 }
 
 type GetImageSkewResponse struct {
@@ -6778,7 +5690,7 @@ type GetImageSkewResponse struct {
 
 func (x *GetImageSkewResponse) Reset() {
 	*x = GetImageSkewResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6790,7 +5702,7 @@ func (x *GetImageSkewResponse) String() string {
 func (*GetImageSkewResponse) ProtoMessage() {}
 
 func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6803,7 +5715,7 @@ func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewResponse.ProtoReflect.Descriptor instead.
 func (*GetImageSkewResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetImageSkewResponse) GetImages() []*ImageSkew {
@@ -6840,7 +5752,7 @@ type ImageSkew struct {
 
 func (x *ImageSkew) Reset() {
 	*x = ImageSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6852,7 +5764,7 @@ func (x *ImageSkew) String() string {
 func (*ImageSkew) ProtoMessage() {}
 
 func (x *ImageSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6865,7 +5777,7 @@ func (x *ImageSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageSkew.ProtoReflect.Descriptor instead.
 func (*ImageSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ImageSkew) GetName() string {
@@ -6910,7 +5822,7 @@ type SiteSkew struct {
 
 func (x *SiteSkew) Reset() {
 	*x = SiteSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6922,7 +5834,7 @@ func (x *SiteSkew) String() string {
 func (*SiteSkew) ProtoMessage() {}
 
 func (x *SiteSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6935,7 +5847,7 @@ func (x *SiteSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSkew.ProtoReflect.Descriptor instead.
 func (*SiteSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SiteSkew) GetSite() string {
@@ -6978,7 +5890,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6990,7 +5902,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7003,7 +5915,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Lack) GetLayer() string {
@@ -7039,7 +5951,7 @@ type ListLayersRequest struct {
 
 func (x *ListLayersRequest) Reset() {
 	*x = ListLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7051,7 +5963,7 @@ func (x *ListLayersRequest) String() string {
 func (*ListLayersRequest) ProtoMessage() {}
 
 func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7064,7 +5976,7 @@ func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersRequest.ProtoReflect.Descriptor instead.
 func (*ListLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListLayersRequest) GetSite() string {
@@ -7094,7 +6006,7 @@ type ListLayersResponse struct {
 
 func (x *ListLayersResponse) Reset() {
 	*x = ListLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7106,7 +6018,7 @@ func (x *ListLayersResponse) String() string {
 func (*ListLayersResponse) ProtoMessage() {}
 
 func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7119,7 +6031,7 @@ func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListLayersResponse) GetHoldings() []*ListLayersResponse_Holding {
@@ -7161,7 +6073,7 @@ type Checksums struct {
 
 func (x *Checksums) Reset() {
 	*x = Checksums{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7173,7 +6085,7 @@ func (x *Checksums) String() string {
 func (*Checksums) ProtoMessage() {}
 
 func (x *Checksums) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7186,7 +6098,7 @@ func (x *Checksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
 func (*Checksums) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Checksums) GetMemory() string {
@@ -7231,7 +6143,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7243,7 +6155,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7256,7 +6168,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Event) GetSite() string {
@@ -7371,7 +6283,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7383,7 +6295,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7396,7 +6308,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListEventsRequest) GetSite() string {
@@ -7469,7 +6381,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7481,7 +6393,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7494,7 +6406,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -7535,7 +6447,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7547,7 +6459,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7560,7 +6472,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusRequest) GetSite() string {
@@ -7581,7 +6493,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7593,7 +6505,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7606,7 +6518,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -7638,7 +6550,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7650,7 +6562,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7663,7 +6575,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ImportImageRequest) GetPart() isImportImageRequest_Part {
@@ -7731,7 +6643,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7743,7 +6655,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7756,7 +6668,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -7779,7 +6691,7 @@ type StackImageRequest struct {
 
 func (x *StackImageRequest) Reset() {
 	*x = StackImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7791,7 +6703,7 @@ func (x *StackImageRequest) String() string {
 func (*StackImageRequest) ProtoMessage() {}
 
 func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7804,7 +6716,7 @@ func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageRequest.ProtoReflect.Descriptor instead.
 func (*StackImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *StackImageRequest) GetName() string {
@@ -7844,7 +6756,7 @@ type StackImageResponse struct {
 
 func (x *StackImageResponse) Reset() {
 	*x = StackImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7856,7 +6768,7 @@ func (x *StackImageResponse) String() string {
 func (*StackImageResponse) ProtoMessage() {}
 
 func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7869,7 +6781,7 @@ func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageResponse.ProtoReflect.Descriptor instead.
 func (*StackImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StackImageResponse) GetImage() *Image {
@@ -7891,7 +6803,7 @@ type InspectImageRequest struct {
 
 func (x *InspectImageRequest) Reset() {
 	*x = InspectImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7903,7 +6815,7 @@ func (x *InspectImageRequest) String() string {
 func (*InspectImageRequest) ProtoMessage() {}
 
 func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7916,7 +6828,7 @@ func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageRequest.ProtoReflect.Descriptor instead.
 func (*InspectImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *InspectImageRequest) GetSite() string {
@@ -7945,7 +6857,7 @@ type InspectImageResponse struct {
 
 func (x *InspectImageResponse) Reset() {
 	*x = InspectImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7957,7 +6869,7 @@ func (x *InspectImageResponse) String() string {
 func (*InspectImageResponse) ProtoMessage() {}
 
 func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7970,7 +6882,7 @@ func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageResponse.ProtoReflect.Descriptor instead.
 func (*InspectImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *InspectImageResponse) GetContent() string {
@@ -8001,7 +6913,7 @@ type PushImageRequest struct {
 
 func (x *PushImageRequest) Reset() {
 	*x = PushImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8013,7 +6925,7 @@ func (x *PushImageRequest) String() string {
 func (*PushImageRequest) ProtoMessage() {}
 
 func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8026,7 +6938,7 @@ func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageRequest.ProtoReflect.Descriptor instead.
 func (*PushImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *PushImageRequest) GetName() string {
@@ -8068,7 +6980,7 @@ type PushImageResponse struct {
 
 func (x *PushImageResponse) Reset() {
 	*x = PushImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8080,7 +6992,7 @@ func (x *PushImageResponse) String() string {
 func (*PushImageResponse) ProtoMessage() {}
 
 func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8093,7 +7005,7 @@ func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageResponse.ProtoReflect.Descriptor instead.
 func (*PushImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PushImageResponse) GetImages() []*Image {
@@ -8124,7 +7036,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8136,7 +7048,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8149,7 +7061,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RemoveImageRequest) GetName() string {
@@ -8191,7 +7103,7 @@ type RemoveImageResponse struct {
 
 func (x *RemoveImageResponse) Reset() {
 	*x = RemoveImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8203,7 +7115,7 @@ func (x *RemoveImageResponse) String() string {
 func (*RemoveImageResponse) ProtoMessage() {}
 
 func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8216,7 +7128,7 @@ func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageResponse.ProtoReflect.Descriptor instead.
 func (*RemoveImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RemoveImageResponse) GetImages() []*Image {
@@ -8245,7 +7157,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8257,7 +7169,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8270,7 +7182,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FindImageRequest) GetName() string {
@@ -8306,7 +7218,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8318,7 +7230,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8331,7 +7243,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FindImageResponse) GetImage() *Image {
@@ -8354,9 +7266,7 @@ type RecordImageRequest struct {
 	// Takes the name away from the image's site, in place of pushing the image there.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// As in RemoveImageRequest.
-	Erase bool `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
-	// Only tells the site that the image is being pushed from there. One of protocol version 3 takes this for a push.
-	Lend          bool   `protobuf:"varint,4,opt,name=lend,proto3" json:"lend,omitempty"`
+	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8364,7 +7274,7 @@ type RecordImageRequest struct {
 
 func (x *RecordImageRequest) Reset() {
 	*x = RecordImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8376,7 +7286,7 @@ func (x *RecordImageRequest) String() string {
 func (*RecordImageRequest) ProtoMessage() {}
 
 func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8389,7 +7299,7 @@ func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageRequest.ProtoReflect.Descriptor instead.
 func (*RecordImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RecordImageRequest) GetImage() *Image {
@@ -8413,13 +7323,6 @@ func (x *RecordImageRequest) GetErase() bool {
 	return false
 }
 
-func (x *RecordImageRequest) GetLend() bool {
-	if x != nil {
-		return x.Lend
-	}
-	return false
-}
-
 func (x *RecordImageRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -8435,7 +7338,7 @@ type RecordImageResponse struct {
 
 func (x *RecordImageResponse) Reset() {
 	*x = RecordImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8447,7 +7350,7 @@ func (x *RecordImageResponse) String() string {
 func (*RecordImageResponse) ProtoMessage() {}
 
 func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8460,7 +7363,7 @@ func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageResponse.ProtoReflect.Descriptor instead.
 func (*RecordImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
 }
 
 type LayerCheck struct {
@@ -8477,7 +7380,7 @@ type LayerCheck struct {
 
 func (x *LayerCheck) Reset() {
 	*x = LayerCheck{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8489,7 +7392,7 @@ func (x *LayerCheck) String() string {
 func (*LayerCheck) ProtoMessage() {}
 
 func (x *LayerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8502,7 +7405,7 @@ func (x *LayerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerCheck.ProtoReflect.Descriptor instead.
 func (*LayerCheck) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *LayerCheck) GetNode() string {
@@ -8552,7 +7455,7 @@ type VerifyImageRequest struct {
 
 func (x *VerifyImageRequest) Reset() {
 	*x = VerifyImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8564,7 +7467,7 @@ func (x *VerifyImageRequest) String() string {
 func (*VerifyImageRequest) ProtoMessage() {}
 
 func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8577,7 +7480,7 @@ func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageRequest.ProtoReflect.Descriptor instead.
 func (*VerifyImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *VerifyImageRequest) GetName() string {
@@ -8607,7 +7510,7 @@ type VerifyImageResponse struct {
 
 func (x *VerifyImageResponse) Reset() {
 	*x = VerifyImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8619,7 +7522,7 @@ func (x *VerifyImageResponse) String() string {
 func (*VerifyImageResponse) ProtoMessage() {}
 
 func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8632,7 +7535,7 @@ func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageResponse.ProtoReflect.Descriptor instead.
 func (*VerifyImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *VerifyImageResponse) GetChecks() []*LayerCheck {
@@ -8666,7 +7569,7 @@ type VerifyLayersRequest struct {
 
 func (x *VerifyLayersRequest) Reset() {
 	*x = VerifyLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8678,7 +7581,7 @@ func (x *VerifyLayersRequest) String() string {
 func (*VerifyLayersRequest) ProtoMessage() {}
 
 func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8691,7 +7594,7 @@ func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersRequest.ProtoReflect.Descriptor instead.
 func (*VerifyLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *VerifyLayersRequest) GetLayers() []string {
@@ -8710,7 +7613,7 @@ type VerifyLayersResponse struct {
 
 func (x *VerifyLayersResponse) Reset() {
 	*x = VerifyLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8722,7 +7625,7 @@ func (x *VerifyLayersResponse) String() string {
 func (*VerifyLayersResponse) ProtoMessage() {}
 
 func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8735,7 +7638,7 @@ func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersResponse.ProtoReflect.Descriptor instead.
 func (*VerifyLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *VerifyLayersResponse) GetChecks() []*LayerCheck {
@@ -8755,7 +7658,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8767,7 +7670,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8780,7 +7683,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListImagesRequest) GetSite() string {
@@ -8800,7 +7703,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8812,7 +7715,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8825,7 +7728,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -8850,11 +7753,11 @@ type CreateDesktopRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site  string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Image string `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
-	// Zero means 256 MiB, or with UEFI 1 GiB.
+	// Zero means 256 MiB.
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that writes over no file system.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// In TOML: a virtual machine's cpus, ssh_keys, user_data, firmware and processor, or a stand-in's profile.
+	// In TOML: a virtual machine's cpus and ssh_keys, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -8869,7 +7772,7 @@ type CreateDesktopRequest struct {
 
 func (x *CreateDesktopRequest) Reset() {
 	*x = CreateDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8881,7 +7784,7 @@ func (x *CreateDesktopRequest) String() string {
 func (*CreateDesktopRequest) ProtoMessage() {}
 
 func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8894,7 +7797,7 @@ func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopRequest.ProtoReflect.Descriptor instead.
 func (*CreateDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *CreateDesktopRequest) GetRequestId() string {
@@ -8985,7 +7888,7 @@ type CreateDesktopResponse struct {
 
 func (x *CreateDesktopResponse) Reset() {
 	*x = CreateDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8997,7 +7900,7 @@ func (x *CreateDesktopResponse) String() string {
 func (*CreateDesktopResponse) ProtoMessage() {}
 
 func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9010,7 +7913,7 @@ func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopResponse.ProtoReflect.Descriptor instead.
 func (*CreateDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CreateDesktopResponse) GetDesktop() *Desktop {
@@ -9042,19 +7945,14 @@ type ListDesktopsRequest struct {
 	// Matches user and name in any letter case.
 	AnyCase bool `protobuf:"varint,13,opt,name=any_case,json=anyCase,proto3" json:"any_case,omitempty"`
 	// Adds the tokens in the sites' records of the user, or of all users.
-	WithTokens bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
-	// Leaves out all but each desktop's name, state, site, host, epoch, memory, image, user, guest, pin, trouble and pending move.
-	// With names_only, those that have arrived in the last minute still have that much.
-	Brief bool `protobuf:"varint,15,opt,name=brief,proto3" json:"brief,omitempty"`
-	// For nodes. A site lists nothing if the sum of the XXH3 hashes of the names that it would list is one of these.
-	KnownLists    []uint64 `protobuf:"fixed64,16,rep,packed,name=known_lists,json=knownLists,proto3" json:"known_lists,omitempty"`
+	WithTokens    bool `protobuf:"varint,14,opt,name=with_tokens,json=withTokens,proto3" json:"with_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDesktopsRequest) Reset() {
 	*x = ListDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9066,7 +7964,7 @@ func (x *ListDesktopsRequest) String() string {
 func (*ListDesktopsRequest) ProtoMessage() {}
 
 func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9079,7 +7977,7 @@ func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListDesktopsRequest) GetSite() string {
@@ -9131,20 +8029,6 @@ func (x *ListDesktopsRequest) GetWithTokens() bool {
 	return false
 }
 
-func (x *ListDesktopsRequest) GetBrief() bool {
-	if x != nil {
-		return x.Brief
-	}
-	return false
-}
-
-func (x *ListDesktopsRequest) GetKnownLists() []uint64 {
-	if x != nil {
-		return x.KnownLists
-	}
-	return nil
-}
-
 type ListDesktopsResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
@@ -9157,7 +8041,7 @@ type ListDesktopsResponse struct {
 
 func (x *ListDesktopsResponse) Reset() {
 	*x = ListDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9169,7 +8053,7 @@ func (x *ListDesktopsResponse) String() string {
 func (*ListDesktopsResponse) ProtoMessage() {}
 
 func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9182,7 +8066,7 @@ func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
@@ -9217,7 +8101,7 @@ type GetDesktopRequest struct {
 
 func (x *GetDesktopRequest) Reset() {
 	*x = GetDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9229,7 +8113,7 @@ func (x *GetDesktopRequest) String() string {
 func (*GetDesktopRequest) ProtoMessage() {}
 
 func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9242,7 +8126,7 @@ func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopRequest.ProtoReflect.Descriptor instead.
 func (*GetDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetDesktopRequest) GetName() string {
@@ -9270,7 +8154,7 @@ type GetDesktopResponse struct {
 
 func (x *GetDesktopResponse) Reset() {
 	*x = GetDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9282,7 +8166,7 @@ func (x *GetDesktopResponse) String() string {
 func (*GetDesktopResponse) ProtoMessage() {}
 
 func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9295,7 +8179,7 @@ func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopResponse.ProtoReflect.Descriptor instead.
 func (*GetDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *GetDesktopResponse) GetDesktop() *Desktop {
@@ -9322,7 +8206,7 @@ type StartDesktopRequest struct {
 
 func (x *StartDesktopRequest) Reset() {
 	*x = StartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9334,7 +8218,7 @@ func (x *StartDesktopRequest) String() string {
 func (*StartDesktopRequest) ProtoMessage() {}
 
 func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9347,7 +8231,7 @@ func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *StartDesktopRequest) GetName() string {
@@ -9373,7 +8257,7 @@ type StartDesktopResponse struct {
 
 func (x *StartDesktopResponse) Reset() {
 	*x = StartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9385,7 +8269,7 @@ func (x *StartDesktopResponse) String() string {
 func (*StartDesktopResponse) ProtoMessage() {}
 
 func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9398,206 +8282,12 @@ func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *StartDesktopResponse) GetDesktop() *Desktop {
 	if x != nil {
 		return x.Desktop
-	}
-	return nil
-}
-
-type RestartDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestartDesktopRequest) Reset() {
-	*x = RestartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestartDesktopRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestartDesktopRequest) ProtoMessage() {}
-
-func (x *RestartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestartDesktopRequest.ProtoReflect.Descriptor instead.
-func (*RestartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
-}
-
-func (x *RestartDesktopRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *RestartDesktopRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type RestartDesktopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestartDesktopResponse) Reset() {
-	*x = RestartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestartDesktopResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestartDesktopResponse) ProtoMessage() {}
-
-func (x *RestartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestartDesktopResponse.ProtoReflect.Descriptor instead.
-func (*RestartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
-}
-
-func (x *RestartDesktopResponse) GetDesktop() *Desktop {
-	if x != nil {
-		return x.Desktop
-	}
-	return nil
-}
-
-type ListOwnDesktopsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListOwnDesktopsRequest) Reset() {
-	*x = ListOwnDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListOwnDesktopsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListOwnDesktopsRequest) ProtoMessage() {}
-
-func (x *ListOwnDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListOwnDesktopsRequest.ProtoReflect.Descriptor instead.
-func (*ListOwnDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
-}
-
-type ListOwnDesktopsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// With only their names, users and epochs.
-	Desktops         []*Desktop `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
-	UnreachableSites []string   `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	// All that the cluster has.
-	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListOwnDesktopsResponse) Reset() {
-	*x = ListOwnDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListOwnDesktopsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListOwnDesktopsResponse) ProtoMessage() {}
-
-func (x *ListOwnDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListOwnDesktopsResponse.ProtoReflect.Descriptor instead.
-func (*ListOwnDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
-}
-
-func (x *ListOwnDesktopsResponse) GetDesktops() []*Desktop {
-	if x != nil {
-		return x.Desktops
-	}
-	return nil
-}
-
-func (x *ListOwnDesktopsResponse) GetUnreachableSites() []string {
-	if x != nil {
-		return x.UnreachableSites
-	}
-	return nil
-}
-
-func (x *ListOwnDesktopsResponse) GetSites() []string {
-	if x != nil {
-		return x.Sites
 	}
 	return nil
 }
@@ -9616,7 +8306,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9628,7 +8318,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9641,7 +8331,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -9681,7 +8371,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9693,7 +8383,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9706,7 +8396,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -9724,9 +8414,7 @@ type SetHardwareRequest struct {
 	// Only for a qemu guest.
 	Cpus uint32 `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Rounded up to whole blocks of 4 KiB, and no less than it is.
-	DiskBytes uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// Only for a qemu guest.
-	Processor     string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
+	DiskBytes     uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -9734,7 +8422,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9746,7 +8434,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9759,7 +8447,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -9790,13 +8478,6 @@ func (x *SetHardwareRequest) GetDiskBytes() uint64 {
 	return 0
 }
 
-func (x *SetHardwareRequest) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
 func (x *SetHardwareRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -9813,7 +8494,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9825,7 +8506,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9838,7 +8519,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -9861,7 +8542,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9873,7 +8554,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9886,7 +8567,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -9924,7 +8605,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9936,7 +8617,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9949,7 +8630,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -9983,7 +8664,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9995,7 +8676,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10008,7 +8689,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -10034,7 +8715,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10046,7 +8727,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10059,7 +8740,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -10079,7 +8760,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10091,7 +8772,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10104,7 +8785,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -10133,7 +8814,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10145,7 +8826,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10158,7 +8839,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -10185,7 +8866,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10197,7 +8878,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10210,7 +8891,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -10231,7 +8912,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10243,7 +8924,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10256,7 +8937,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -10286,18 +8967,16 @@ type SetCommuteRequest struct {
 	HomeSite string                 `protobuf:"bytes,2,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
 	WorkSite string                 `protobuf:"bytes,3,opt,name=work_site,json=workSite,proto3" json:"work_site,omitempty"`
 	// When its user usually leaves each, as the time since midnight in UTC. They serve until its own trips have shown that.
-	LeavesHome *durationpb.Duration `protobuf:"bytes,4,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
-	LeavesWork *durationpb.Duration `protobuf:"bytes,5,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
-	// The days on which they usually go to work, by the date in UTC at leaves_home. Unset if that is not known.
-	UsualDays     *Weekdays `protobuf:"bytes,6,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
-	Seen          string    `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	LeavesHome    *durationpb.Duration `protobuf:"bytes,4,opt,name=leaves_home,json=leavesHome,proto3" json:"leaves_home,omitempty"`
+	LeavesWork    *durationpb.Duration `protobuf:"bytes,5,opt,name=leaves_work,json=leavesWork,proto3" json:"leaves_work,omitempty"`
+	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10309,7 +8988,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10322,7 +9001,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -10360,13 +9039,6 @@ func (x *SetCommuteRequest) GetLeavesWork() *durationpb.Duration {
 	return nil
 }
 
-func (x *SetCommuteRequest) GetUsualDays() *Weekdays {
-	if x != nil {
-		return x.UsualDays
-	}
-	return nil
-}
-
 func (x *SetCommuteRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -10374,547 +9046,15 @@ func (x *SetCommuteRequest) GetSeen() string {
 	return ""
 }
 
-type Weekdays struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 0 for Sunday to 6.
-	Days          []uint32 `protobuf:"varint,1,rep,packed,name=days,proto3" json:"days,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Weekdays) Reset() {
-	*x = Weekdays{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Weekdays) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Weekdays) ProtoMessage() {}
-
-func (x *Weekdays) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Weekdays.ProtoReflect.Descriptor instead.
-func (*Weekdays) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
-}
-
-func (x *Weekdays) GetDays() []uint32 {
-	if x != nil {
-		return x.Days
-	}
-	return nil
-}
-
-// What a desktop's host expects of its user.
-type Outlook struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the coming week, in order.
-	Trips []*ExpectedTrip `protobuf:"bytes,1,rep,name=trips,proto3" json:"trips,omitempty"`
-	// The site to which the desktop will move ahead of them, if any, and from when. It goes once its standby there is fresh.
-	GoesAheadTo string                 `protobuf:"bytes,2,opt,name=goes_ahead_to,json=goesAheadTo,proto3" json:"goes_ahead_to,omitempty"`
-	GoesAhead   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=goes_ahead,json=goesAhead,proto3" json:"goes_ahead,omitempty"`
-	// Why it may not do that now.
-	StaysBecause  string `protobuf:"bytes,4,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outlook) Reset() {
-	*x = Outlook{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outlook) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outlook) ProtoMessage() {}
-
-func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
-func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
-}
-
-func (x *Outlook) GetTrips() []*ExpectedTrip {
-	if x != nil {
-		return x.Trips
-	}
-	return nil
-}
-
-func (x *Outlook) GetGoesAheadTo() string {
-	if x != nil {
-		return x.GoesAheadTo
-	}
-	return ""
-}
-
-func (x *Outlook) GetGoesAhead() *timestamppb.Timestamp {
-	if x != nil {
-		return x.GoesAhead
-	}
-	return nil
-}
-
-func (x *Outlook) GetStaysBecause() string {
-	if x != nil {
-		return x.StaysBecause
-	}
-	return ""
-}
-
-type ExpectedTrip struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// From 0 to 1.
-	Chance        float64 `protobuf:"fixed64,3,opt,name=chance,proto3" json:"chance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectedTrip) Reset() {
-	*x = ExpectedTrip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectedTrip) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectedTrip) ProtoMessage() {}
-
-func (x *ExpectedTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectedTrip.ProtoReflect.Descriptor instead.
-func (*ExpectedTrip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
-}
-
-func (x *ExpectedTrip) GetTo() string {
-	if x != nil {
-		return x.To
-	}
-	return ""
-}
-
-func (x *ExpectedTrip) GetTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Time
-	}
-	return nil
-}
-
-func (x *ExpectedTrip) GetChance() float64 {
-	if x != nil {
-		return x.Chance
-	}
-	return 0
-}
-
-// Where a user will work on one date. A shift belongs to the date on which it begins.
-type Booking struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Such as 2027-01-12.
-	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
-	// A request sets one of these three, or none for the desktop's work_site.
-	Site   string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Home   bool   `protobuf:"varint,3,opt,name=home,proto3" json:"home,omitempty"`
-	Cancel bool   `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// The date's two midnights. A request may give these in place of a time_zone.
-	Begins        *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=begins,proto3" json:"begins,omitempty"`
-	Ends          *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=ends,proto3" json:"ends,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Booking) Reset() {
-	*x = Booking{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Booking) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Booking) ProtoMessage() {}
-
-func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Booking.ProtoReflect.Descriptor instead.
-func (*Booking) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
-}
-
-func (x *Booking) GetDate() string {
-	if x != nil {
-		return x.Date
-	}
-	return ""
-}
-
-func (x *Booking) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *Booking) GetHome() bool {
-	if x != nil {
-		return x.Home
-	}
-	return false
-}
-
-func (x *Booking) GetCancel() bool {
-	if x != nil {
-		return x.Cancel
-	}
-	return false
-}
-
-func (x *Booking) GetBegins() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Begins
-	}
-	return nil
-}
-
-func (x *Booking) GetEnds() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Ends
-	}
-	return nil
-}
-
-type BookRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Each replaces any for its date. A desktop has at most 32 for dates that have yet to end.
-	Bookings []*Booking `protobuf:"bytes,2,rep,name=bookings,proto3" json:"bookings,omitempty"`
-	// The user's, such as Europe/Berlin.
-	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BookRequest) Reset() {
-	*x = BookRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BookRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BookRequest) ProtoMessage() {}
-
-func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
-func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
-}
-
-func (x *BookRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *BookRequest) GetBookings() []*Booking {
-	if x != nil {
-		return x.Bookings
-	}
-	return nil
-}
-
-func (x *BookRequest) GetTimeZone() string {
-	if x != nil {
-		return x.TimeZone
-	}
-	return ""
-}
-
-func (x *BookRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type BookResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in Desktop.
-	Bookings      []*Booking `protobuf:"bytes,1,rep,name=bookings,proto3" json:"bookings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BookResponse) Reset() {
-	*x = BookResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BookResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BookResponse) ProtoMessage() {}
-
-func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
-func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
-}
-
-func (x *BookResponse) GetBookings() []*Booking {
-	if x != nil {
-		return x.Bookings
-	}
-	return nil
-}
-
-type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	Until         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
-}
-
-func (x *Span) GetFrom() *timestamppb.Timestamp {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *Span) GetUntil() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Until
-	}
-	return nil
-}
-
-type ExpectRebootRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// In which it will be restarted; a week at most. It replaces the last, and if it is unset none is expected.
-	Reboot        *Span  `protobuf:"bytes,2,opt,name=reboot,proto3" json:"reboot,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectRebootRequest) Reset() {
-	*x = ExpectRebootRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectRebootRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectRebootRequest) ProtoMessage() {}
-
-func (x *ExpectRebootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectRebootRequest.ProtoReflect.Descriptor instead.
-func (*ExpectRebootRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
-}
-
-func (x *ExpectRebootRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *ExpectRebootRequest) GetReboot() *Span {
-	if x != nil {
-		return x.Reboot
-	}
-	return nil
-}
-
-func (x *ExpectRebootRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type ExpectRebootResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectRebootResponse) Reset() {
-	*x = ExpectRebootResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectRebootResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectRebootResponse) ProtoMessage() {}
-
-func (x *ExpectRebootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectRebootResponse.ProtoReflect.Descriptor instead.
-func (*ExpectRebootResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
-}
-
 type SetCommuteResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in the request, unless a node of protocol version 3 has dropped them.
-	UsualDays     *Weekdays `protobuf:"bytes,1,opt,name=usual_days,json=usualDays,proto3" json:"usual_days,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10926,7 +9066,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10939,14 +9079,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
-}
-
-func (x *SetCommuteResponse) GetUsualDays() *Weekdays {
-	if x != nil {
-		return x.UsualDays
-	}
-	return nil
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -10962,7 +9095,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10974,7 +9107,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10987,7 +9120,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -11020,7 +9153,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11032,7 +9165,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11045,7 +9178,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 // A detail of the error with which a late order is refused.
@@ -11059,7 +9192,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11071,7 +9204,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11084,7 +9217,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -11111,7 +9244,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11123,7 +9256,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11136,7 +9269,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -11255,7 +9388,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11267,7 +9400,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11280,7 +9413,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -11290,740 +9423,16 @@ func (x *GetRevisionResponse) GetRevision() string {
 	return ""
 }
 
-type Snapshot struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Wherever a request takes a snapshot, this will do as well as the name.
-	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// "named", "undo", or for one of the schedule's "hourly", "daily" or "weekly".
-	Kind      string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	Taken     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=taken,proto3" json:"taken,omitempty"`
-	By        string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	ByUser    bool                   `protobuf:"varint,6,opt,name=by_user,json=byUser,proto3" json:"by_user,omitempty"`
-	DiskBytes uint64                 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// Those that have it, and have answered. A user is not shown the nodes.
-	Sites []string `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
-	Nodes []string `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// It may have writes that the disk lost in a recovery or a restore.
-	Stray         bool `protobuf:"varint,10,opt,name=stray,proto3" json:"stray,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Snapshot) Reset() {
-	*x = Snapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Snapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Snapshot) ProtoMessage() {}
-
-func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
-func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
-}
-
-func (x *Snapshot) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Snapshot) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Snapshot) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *Snapshot) GetTaken() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Taken
-	}
-	return nil
-}
-
-func (x *Snapshot) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Snapshot) GetByUser() bool {
-	if x != nil {
-		return x.ByUser
-	}
-	return false
-}
-
-func (x *Snapshot) GetDiskBytes() uint64 {
-	if x != nil {
-		return x.DiskBytes
-	}
-	return 0
-}
-
-func (x *Snapshot) GetSites() []string {
-	if x != nil {
-		return x.Sites
-	}
-	return nil
-}
-
-func (x *Snapshot) GetNodes() []string {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-func (x *Snapshot) GetStray() bool {
-	if x != nil {
-		return x.Stray
-	}
-	return false
-}
-
-type ListSnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSnapshotsRequest) Reset() {
-	*x = ListSnapshotsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSnapshotsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSnapshotsRequest) ProtoMessage() {}
-
-func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
-func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
-}
-
-func (x *ListSnapshotsRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-type ListSnapshotsResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// Which may have more.
-	UnreachableSites []string `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	// The most that they take on any node, beside the disk.
-	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// Why the desktop's host has not answered, if it has not.
-	Hostless  string `protobuf:"bytes,4,opt,name=hostless,proto3" json:"hostless,omitempty"`
-	DesktopId string `protobuf:"bytes,5,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
-	// Those whose copies are being replaced.
-	DamagedNodes  []string `protobuf:"bytes,6,rep,name=damaged_nodes,json=damagedNodes,proto3" json:"damaged_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSnapshotsResponse) Reset() {
-	*x = ListSnapshotsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSnapshotsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSnapshotsResponse) ProtoMessage() {}
-
-func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
-func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
-}
-
-func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
-	if x != nil {
-		return x.Snapshots
-	}
-	return nil
-}
-
-func (x *ListSnapshotsResponse) GetUnreachableSites() []string {
-	if x != nil {
-		return x.UnreachableSites
-	}
-	return nil
-}
-
-func (x *ListSnapshotsResponse) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *ListSnapshotsResponse) GetHostless() string {
-	if x != nil {
-		return x.Hostless
-	}
-	return ""
-}
-
-func (x *ListSnapshotsResponse) GetDesktopId() string {
-	if x != nil {
-		return x.DesktopId
-	}
-	return ""
-}
-
-func (x *ListSnapshotsResponse) GetDamagedNodes() []string {
-	if x != nil {
-		return x.DamagedNodes
-	}
-	return nil
-}
-
-type TakeSnapshotRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the caller, so that repeating the call does no harm.
-	RequestId     string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeSnapshotRequest) Reset() {
-	*x = TakeSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeSnapshotRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeSnapshotRequest) ProtoMessage() {}
-
-func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
-func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
-}
-
-func (x *TakeSnapshotRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-func (x *TakeSnapshotRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *TakeSnapshotRequest) GetSnapshot() string {
-	if x != nil {
-		return x.Snapshot
-	}
-	return ""
-}
-
-func (x *TakeSnapshotRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type TakeSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeSnapshotResponse) Reset() {
-	*x = TakeSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeSnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeSnapshotResponse) ProtoMessage() {}
-
-func (x *TakeSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeSnapshotResponse.ProtoReflect.Descriptor instead.
-func (*TakeSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
-}
-
-func (x *TakeSnapshotResponse) GetSnapshot() *Snapshot {
-	if x != nil {
-		return x.Snapshot
-	}
-	return nil
-}
-
-type DeleteSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeleteSnapshotRequest) Reset() {
-	*x = DeleteSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeleteSnapshotRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeleteSnapshotRequest) ProtoMessage() {}
-
-func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
-func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
-}
-
-func (x *DeleteSnapshotRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *DeleteSnapshotRequest) GetSnapshot() string {
-	if x != nil {
-		return x.Snapshot
-	}
-	return ""
-}
-
-func (x *DeleteSnapshotRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type DeleteSnapshotResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Which drop their copies when they are back.
-	UnreachableSites []string `protobuf:"bytes,1,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *DeleteSnapshotResponse) Reset() {
-	*x = DeleteSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeleteSnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeleteSnapshotResponse) ProtoMessage() {}
-
-func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
-func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
-}
-
-func (x *DeleteSnapshotResponse) GetUnreachableSites() []string {
-	if x != nil {
-		return x.UnreachableSites
-	}
-	return nil
-}
-
-type RollBackDesktopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Seen          string                 `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RollBackDesktopRequest) Reset() {
-	*x = RollBackDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RollBackDesktopRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RollBackDesktopRequest) ProtoMessage() {}
-
-func (x *RollBackDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RollBackDesktopRequest.ProtoReflect.Descriptor instead.
-func (*RollBackDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
-}
-
-func (x *RollBackDesktopRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *RollBackDesktopRequest) GetSnapshot() string {
-	if x != nil {
-		return x.Snapshot
-	}
-	return ""
-}
-
-func (x *RollBackDesktopRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type RollBackDesktopResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
-	To      *Snapshot              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// The disk as it was before.
-	Undo          *Snapshot `protobuf:"bytes,3,opt,name=undo,proto3" json:"undo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RollBackDesktopResponse) Reset() {
-	*x = RollBackDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RollBackDesktopResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RollBackDesktopResponse) ProtoMessage() {}
-
-func (x *RollBackDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RollBackDesktopResponse.ProtoReflect.Descriptor instead.
-func (*RollBackDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
-}
-
-func (x *RollBackDesktopResponse) GetDesktop() *Desktop {
-	if x != nil {
-		return x.Desktop
-	}
-	return nil
-}
-
-func (x *RollBackDesktopResponse) GetTo() *Snapshot {
-	if x != nil {
-		return x.To
-	}
-	return nil
-}
-
-func (x *RollBackDesktopResponse) GetUndo() *Snapshot {
-	if x != nil {
-		return x.Undo
-	}
-	return nil
-}
-
-type CloneSnapshotRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in CreateDesktop.
-	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	User      string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	// The desktop whose snapshot it is.
-	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	Snapshot      string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CloneSnapshotRequest) Reset() {
-	*x = CloneSnapshotRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CloneSnapshotRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CloneSnapshotRequest) ProtoMessage() {}
-
-func (x *CloneSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CloneSnapshotRequest.ProtoReflect.Descriptor instead.
-func (*CloneSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
-}
-
-func (x *CloneSnapshotRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-func (x *CloneSnapshotRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *CloneSnapshotRequest) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *CloneSnapshotRequest) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *CloneSnapshotRequest) GetSnapshot() string {
-	if x != nil {
-		return x.Snapshot
-	}
-	return ""
-}
-
-func (x *CloneSnapshotRequest) GetSeen() string {
-	if x != nil {
-		return x.Seen
-	}
-	return ""
-}
-
-type CloneSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CloneSnapshotResponse) Reset() {
-	*x = CloneSnapshotResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CloneSnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CloneSnapshotResponse) ProtoMessage() {}
-
-func (x *CloneSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CloneSnapshotResponse.ProtoReflect.Descriptor instead.
-func (*CloneSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
-}
-
-func (x *CloneSnapshotResponse) GetDesktop() *Desktop {
-	if x != nil {
-		return x.Desktop
-	}
-	return nil
-}
-
 type ExportDiskRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A desktop, or DESKTOP@SNAPSHOT. A snapshot's extents come in rising order, and none twice.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Another snapshot. The extents are then those that differ from it, and go over it instead of zeros.
-	Since         string `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12035,7 +9444,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12048,7 +9457,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -12058,29 +9467,19 @@ func (x *ExportDiskRequest) GetName() string {
 	return ""
 }
 
-func (x *ExportDiskRequest) GetSince() string {
-	if x != nil {
-		return x.Since
-	}
-	return ""
-}
-
 // The first message holds only the size, and each later one an extent of whole blocks, of at most 1 MiB.
 type ExportDiskResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	SizeBytes uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Offset    uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// For a snapshot, the first message also identifies its content, and that of the request's since.
-	Content       string `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
-	SinceContent  string `protobuf:"bytes,5,opt,name=since_content,json=sinceContent,proto3" json:"since_content,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12092,7 +9491,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12105,7 +9504,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -12129,23 +9528,9 @@ func (x *ExportDiskResponse) GetData() []byte {
 	return nil
 }
 
-func (x *ExportDiskResponse) GetContent() string {
-	if x != nil {
-		return x.Content
-	}
-	return ""
-}
-
-func (x *ExportDiskResponse) GetSinceContent() string {
-	if x != nil {
-		return x.SinceContent
-	}
-	return ""
-}
-
 type OpenDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only in the first message. A desktop, or DESKTOP@SNAPSHOT, which refuses writes.
+	// Only in the first message.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Only in the first message. It holds until the desktop is deleted or recovered.
@@ -12156,7 +9541,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12168,7 +9553,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12181,7 +9566,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -12214,7 +9599,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12226,7 +9611,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12239,7 +9624,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -12257,17 +9642,15 @@ type RequestMoveRequest struct {
 	// A site, or a node as SITE/NAME.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The request only follows the caller's whereabouts, so a pin refuses or cancels it whoever the caller is.
-	Following bool `protobuf:"varint,4,opt,name=following,proto3" json:"following,omitempty"`
-	// For how long the user has already wanted this move, as behind a cut. The link's schedule counts up to two hours of it.
-	Waited        *durationpb.Duration `protobuf:"bytes,5,opt,name=waited,proto3" json:"waited,omitempty"`
-	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Following     bool   `protobuf:"varint,4,opt,name=following,proto3" json:"following,omitempty"`
+	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12279,7 +9662,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12292,7 +9675,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -12323,13 +9706,6 @@ func (x *RequestMoveRequest) GetFollowing() bool {
 	return false
 }
 
-func (x *RequestMoveRequest) GetWaited() *durationpb.Duration {
-	if x != nil {
-		return x.Waited
-	}
-	return nil
-}
-
 func (x *RequestMoveRequest) GetSeen() string {
 	if x != nil {
 		return x.Seen
@@ -12346,7 +9722,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12358,7 +9734,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12371,7 +9747,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -12392,7 +9768,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12404,7 +9780,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12417,7 +9793,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -12443,7 +9819,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12455,7 +9831,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12468,7 +9844,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -12491,7 +9867,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12503,7 +9879,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12516,7 +9892,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -12552,7 +9928,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12564,7 +9940,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12577,7 +9953,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -12606,7 +9982,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12618,7 +9994,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12631,7 +10007,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -12664,7 +10040,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12676,7 +10052,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12689,7 +10065,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -12713,7 +10089,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12725,7 +10101,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12738,7 +10114,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -12777,7 +10153,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12789,7 +10165,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12802,7 +10178,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 // A field that is not set stays as it is.
@@ -12811,22 +10187,16 @@ type SetUplinkRequest struct {
 	// Empty means the site of the node that takes the call.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// The most that moves may use, each way. Zero goes back to uplink_mbit in the nodes' files.
-	Mbit *float64 `protobuf:"fixed64,2,opt,name=mbit,proto3,oneof" json:"mbit,omitempty"`
-	// Another rate for the way in, until mbit is next set. Zero removes it.
-	DownlinkMbit *float64 `protobuf:"fixed64,4,opt,name=downlink_mbit,json=downlinkMbit,proto3,oneof" json:"downlink_mbit,omitempty"`
-	CopyAhead    *bool    `protobuf:"varint,3,opt,name=copy_ahead,json=copyAhead,proto3,oneof" json:"copy_ahead,omitempty"`
-	// Whether idle desktops may move ahead of their users, from the site and to it. That needs copy_ahead too.
-	MoveAhead *bool `protobuf:"varint,5,opt,name=move_ahead,json=moveAhead,proto3,oneof" json:"move_ahead,omitempty"`
-	// How old the off-site copies of the site's desktops may be, from 10 s to 30 days. Zero goes back to four hours.
-	OffsiteGoal   *durationpb.Duration `protobuf:"bytes,6,opt,name=offsite_goal,json=offsiteGoal,proto3" json:"offsite_goal,omitempty"`
-	Seen          string               `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Mbit          *float64 `protobuf:"fixed64,2,opt,name=mbit,proto3,oneof" json:"mbit,omitempty"`
+	CopyAhead     *bool    `protobuf:"varint,3,opt,name=copy_ahead,json=copyAhead,proto3,oneof" json:"copy_ahead,omitempty"`
+	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12838,7 +10208,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12851,7 +10221,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -12868,32 +10238,11 @@ func (x *SetUplinkRequest) GetMbit() float64 {
 	return 0
 }
 
-func (x *SetUplinkRequest) GetDownlinkMbit() float64 {
-	if x != nil && x.DownlinkMbit != nil {
-		return *x.DownlinkMbit
-	}
-	return 0
-}
-
 func (x *SetUplinkRequest) GetCopyAhead() bool {
 	if x != nil && x.CopyAhead != nil {
 		return *x.CopyAhead
 	}
 	return false
-}
-
-func (x *SetUplinkRequest) GetMoveAhead() bool {
-	if x != nil && x.MoveAhead != nil {
-		return *x.MoveAhead
-	}
-	return false
-}
-
-func (x *SetUplinkRequest) GetOffsiteGoal() *durationpb.Duration {
-	if x != nil {
-		return x.OffsiteGoal
-	}
-	return nil
 }
 
 func (x *SetUplinkRequest) GetSeen() string {
@@ -12904,21 +10253,16 @@ func (x *SetUplinkRequest) GetSeen() string {
 }
 
 type SetUplinkResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset by a node of protocol version 3.
-	MoveAhead   *bool                `protobuf:"varint,5,opt,name=move_ahead,json=moveAhead,proto3,oneof" json:"move_ahead,omitempty"`
-	OffsiteGoal *durationpb.Duration `protobuf:"bytes,6,opt,name=offsite_goal,json=offsiteGoal,proto3" json:"offsite_goal,omitempty"`
-	// Outwards, and inwards. A site of protocol version 3 leaves the second out.
-	Mbit          float64 `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
-	DownlinkMbit  float64 `protobuf:"fixed64,3,opt,name=downlink_mbit,json=downlinkMbit,proto3" json:"downlink_mbit,omitempty"`
-	CopyAhead     bool    `protobuf:"varint,2,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mbit          float64                `protobuf:"fixed64,1,opt,name=mbit,proto3" json:"mbit,omitempty"`
+	CopyAhead     bool                   `protobuf:"varint,2,opt,name=copy_ahead,json=copyAhead,proto3" json:"copy_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12930,7 +10274,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12943,33 +10287,12 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
-}
-
-func (x *SetUplinkResponse) GetMoveAhead() bool {
-	if x != nil && x.MoveAhead != nil {
-		return *x.MoveAhead
-	}
-	return false
-}
-
-func (x *SetUplinkResponse) GetOffsiteGoal() *durationpb.Duration {
-	if x != nil {
-		return x.OffsiteGoal
-	}
-	return nil
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
 	if x != nil {
 		return x.Mbit
-	}
-	return 0
-}
-
-func (x *SetUplinkResponse) GetDownlinkMbit() float64 {
-	if x != nil {
-		return x.DownlinkMbit
 	}
 	return 0
 }
@@ -12992,7 +10315,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13004,7 +10327,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13017,7 +10340,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -13067,7 +10390,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13079,7 +10402,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13092,7 +10415,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -13220,17 +10543,13 @@ type Drain struct {
 	Cautions []string `protobuf:"bytes,14,rep,name=cautions,proto3" json:"cautions,omitempty"`
 	// A plain drain was ordered after the removal. The node is still emptied, but is not locked out until its removal is ordered again.
 	RemovalOvertaken bool `protobuf:"varint,15,opt,name=removal_overtaken,json=removalOvertaken,proto3" json:"removal_overtaken,omitempty"`
-	// Guests' outward flows that would end if the target stopped now. They do not keep it from being done.
-	Flows uint32 `protobuf:"varint,240,opt,name=flows,proto3" json:"flows,omitempty"`
-	// A node that is up has not said how many it holds.
-	FlowsUnknown  bool `protobuf:"varint,241,opt,name=flows_unknown,json=flowsUnknown,proto3" json:"flows_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13242,7 +10561,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13255,7 +10574,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *Drain) GetTarget() string {
@@ -13370,20 +10689,6 @@ func (x *Drain) GetRemovalOvertaken() bool {
 	return false
 }
 
-func (x *Drain) GetFlows() uint32 {
-	if x != nil {
-		return x.Flows
-	}
-	return 0
-}
-
-func (x *Drain) GetFlowsUnknown() bool {
-	if x != nil {
-		return x.FlowsUnknown
-	}
-	return false
-}
-
 type StartDrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site, or a node as SITE/NAME.
@@ -13399,7 +10704,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13411,7 +10716,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13424,7 +10729,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -13464,7 +10769,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13476,7 +10781,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13489,7 +10794,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -13510,7 +10815,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13522,7 +10827,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13535,7 +10840,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -13560,7 +10865,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13572,7 +10877,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13585,14 +10890,14 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 type ListDrainsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// Answer only with unsafe_copies and flows.
+	// Answer only with unsafe_copies.
 	ThisNode      bool `protobuf:"varint,2,opt,name=this_node,json=thisNode,proto3" json:"this_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -13600,7 +10905,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13612,7 +10917,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13625,7 +10930,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -13647,18 +10952,14 @@ type ListDrainsResponse struct {
 	Drains           []*Drain               `protobuf:"bytes,1,rep,name=drains,proto3" json:"drains,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// How many copies of desktops' memory the site might lose if the node that takes the call stopped now.
-	UnsafeCopies uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
-	// Of how many desktops that node has snapshots to hand over.
-	UnsafeSnapshots uint32 `protobuf:"varint,4,opt,name=unsafe_snapshots,json=unsafeSnapshots,proto3" json:"unsafe_snapshots,omitempty"`
-	// How many of guests' outward flows that node holds.
-	Flows         uint32 `protobuf:"varint,240,opt,name=flows,proto3" json:"flows,omitempty"`
+	UnsafeCopies  uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13670,7 +10971,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13683,7 +10984,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -13707,20 +11008,6 @@ func (x *ListDrainsResponse) GetUnsafeCopies() uint32 {
 	return 0
 }
 
-func (x *ListDrainsResponse) GetUnsafeSnapshots() uint32 {
-	if x != nil {
-		return x.UnsafeSnapshots
-	}
-	return 0
-}
-
-func (x *ListDrainsResponse) GetFlows() uint32 {
-	if x != nil {
-		return x.Flows
-	}
-	return 0
-}
-
 type PauseMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
@@ -13736,7 +11023,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13748,7 +11035,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13761,7 +11048,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -13803,7 +11090,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13815,7 +11102,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13828,7 +11115,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -13861,7 +11148,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13873,7 +11160,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13886,7 +11173,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -13939,7 +11226,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13951,7 +11238,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13964,88 +11251,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
-}
-
-type RebalanceSiteRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means the site of the node that takes the call.
-	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RebalanceSiteRequest) Reset() {
-	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RebalanceSiteRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RebalanceSiteRequest) ProtoMessage() {}
-
-func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
-func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
-}
-
-func (x *RebalanceSiteRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-type RebalanceSiteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RebalanceSiteResponse) Reset() {
-	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RebalanceSiteResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RebalanceSiteResponse) ProtoMessage() {}
-
-func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
-func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 type AssignDesktopRequest struct {
@@ -14060,7 +11266,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14072,7 +11278,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14085,7 +11291,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -14118,7 +11324,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14130,7 +11336,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14143,7 +11349,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -14166,7 +11372,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14178,7 +11384,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14191,7 +11397,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -14231,7 +11437,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14243,7 +11449,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14256,7 +11462,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -14282,7 +11488,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14294,7 +11500,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14307,7 +11513,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -14352,15 +11558,13 @@ type IssueTokenResponse struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The token does not open desktops that are at these.
 	UnreachableSites []string `protobuf:"bytes,3,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
-	// The address of the users' page, if the cluster serves one.
-	Page          string `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14372,7 +11576,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14385,7 +11589,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -14409,13 +11613,6 @@ func (x *IssueTokenResponse) GetUnreachableSites() []string {
 	return nil
 }
 
-func (x *IssueTokenResponse) GetPage() string {
-	if x != nil {
-		return x.Page
-	}
-	return ""
-}
-
 type ListTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every user.
@@ -14426,7 +11623,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14438,7 +11635,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14451,7 +11648,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -14471,7 +11668,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14483,7 +11680,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14496,7 +11693,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -14525,7 +11722,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14537,7 +11734,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14550,7 +11747,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -14585,7 +11782,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14597,7 +11794,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14610,7 +11807,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -14645,7 +11842,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14657,7 +11854,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14670,7 +11867,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -14736,7 +11933,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14748,7 +11945,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14761,7 +11958,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -14794,7 +11991,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14806,7 +12003,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14819,7 +12016,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -14838,7 +12035,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14850,7 +12047,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14863,7 +12060,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -14887,7 +12084,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14899,7 +12096,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14912,7 +12109,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *Gateway) GetNode() string {
@@ -14946,15 +12143,13 @@ type DeclareLostRequest struct {
 	Seen string `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Those of the plan that was read. The order is refused if it would give up more.
 	AcceptedRisks []string `protobuf:"bytes,4,rep,name=accepted_risks,json=acceptedRisks,proto3" json:"accepted_risks,omitempty"`
-	// For a site, in a signed call: the admin's signature of the loss.
-	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14966,7 +12161,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14979,7 +12174,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -15010,13 +12205,6 @@ func (x *DeclareLostRequest) GetAcceptedRisks() []string {
 	return nil
 }
 
-func (x *DeclareLostRequest) GetProof() []byte {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
 type DeclareLostResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Consequences     []string               `protobuf:"bytes,1,rep,name=consequences,proto3" json:"consequences,omitempty"`
@@ -15031,7 +12219,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15043,7 +12231,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15056,7 +12244,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -15113,7 +12301,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15125,7 +12313,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15138,7 +12326,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -15225,16 +12413,14 @@ type Checkpoint struct {
 	// The layers under the disk, if the node lacks any.
 	Layers []string `protobuf:"bytes,12,rep,name=layers,proto3" json:"layers,omitempty"`
 	// The node keeps the standby, and so was chosen to run the desktop.
-	Keeper bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// The desktop was deleted then, and would come back so.
-	Deleted       bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Keeper        bool `protobuf:"varint,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15246,7 +12432,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15259,7 +12445,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -15318,13 +12504,6 @@ func (x *Checkpoint) GetKeeper() bool {
 	return false
 }
 
-func (x *Checkpoint) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
-	}
-	return false
-}
-
 type ListCheckpointsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -15334,7 +12513,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15346,7 +12525,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15359,7 +12538,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -15378,7 +12557,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15390,7 +12569,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15403,7 +12582,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -15423,7 +12602,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15435,7 +12614,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15448,7 +12627,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -15471,7 +12650,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15483,7 +12662,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15496,7 +12675,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -15534,7 +12713,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15546,7 +12725,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15559,7 +12738,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -15593,7 +12772,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15605,7 +12784,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15618,7 +12797,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -15639,7 +12818,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15651,7 +12830,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15664,7 +12843,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -15691,7 +12870,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15703,7 +12882,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15716,7 +12895,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -15741,7 +12920,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15753,7 +12932,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15766,7 +12945,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 // What one site knows of a name.
@@ -15786,7 +12965,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15798,7 +12977,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15811,7 +12990,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -15862,7 +13041,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15874,7 +13053,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15887,7 +13066,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -15920,7 +13099,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15932,7 +13111,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15945,7 +13124,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -15971,7 +13150,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15983,7 +13162,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15996,7 +13175,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -16038,7 +13217,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16050,7 +13229,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16063,7 +13242,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -16080,91 +13259,6 @@ func (x *RecoverSiteResponse) GetRisks() []string {
 	return nil
 }
 
-type OffsiteReport_Entry struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Site    string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	Deleted bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Offsite *OffsiteCopy           `protobuf:"bytes,5,opt,name=offsite,proto3" json:"offsite,omitempty"`
-	// The copy's site does not answer.
-	CopyUnreachable bool `protobuf:"varint,6,opt,name=copy_unreachable,json=copyUnreachable,proto3" json:"copy_unreachable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *OffsiteReport_Entry) Reset() {
-	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffsiteReport_Entry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffsiteReport_Entry) ProtoMessage() {}
-
-func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffsiteReport_Entry.ProtoReflect.Descriptor instead.
-func (*OffsiteReport_Entry) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{3, 0}
-}
-
-func (x *OffsiteReport_Entry) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *OffsiteReport_Entry) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *OffsiteReport_Entry) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *OffsiteReport_Entry) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
-	}
-	return false
-}
-
-func (x *OffsiteReport_Entry) GetOffsite() *OffsiteCopy {
-	if x != nil {
-		return x.Offsite
-	}
-	return nil
-}
-
-func (x *OffsiteReport_Entry) GetCopyUnreachable() bool {
-	if x != nil {
-		return x.CopyUnreachable
-	}
-	return false
-}
-
 type ListLayersResponse_Holding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -16176,7 +13270,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16188,7 +13282,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16201,7 +13295,7 @@ func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Holding.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Holding) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *ListLayersResponse_Holding) GetNode() string {
@@ -16231,7 +13325,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16243,7 +13337,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16256,7 +13350,7 @@ func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Use.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Use) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66, 1}
 }
 
 func (x *ListLayersResponse_Use) GetImage() *Image {
@@ -16300,7 +13394,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16312,7 +13406,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16325,7 +13419,7 @@ func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Header.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Header) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *ImportImageRequest_Header) GetName() string {
@@ -16368,7 +13462,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16380,7 +13474,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16393,7 +13487,7 @@ func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Extent.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Extent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73, 1}
 }
 
 func (x *ImportImageRequest_Extent) GetOffset() uint64 {
@@ -16418,18 +13512,14 @@ type Readiness_Trip struct {
 	Standby *Standby `protobuf:"bytes,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	Ready   bool     `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Why it is not.
-	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The user's trip that this is about, if one is expected.
-	Expected *ExpectedTrip `protobuf:"bytes,6,opt,name=expected,proto3" json:"expected,omitempty"`
-	// The desktop has gone there ahead of its user, and needs no standby.
-	AlreadyThere  bool `protobuf:"varint,7,opt,name=already_there,json=alreadyThere,proto3" json:"already_there,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16441,7 +13531,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16454,7 +13544,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -16492,20 +13582,6 @@ func (x *Readiness_Trip) GetReason() string {
 	return ""
 }
 
-func (x *Readiness_Trip) GetExpected() *ExpectedTrip {
-	if x != nil {
-		return x.Expected
-	}
-	return nil
-}
-
-func (x *Readiness_Trip) GetAlreadyThere() bool {
-	if x != nil {
-		return x.AlreadyThere
-	}
-	return false
-}
-
 // The trips that lead to one site.
 type Readiness_Site struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -16515,17 +13591,14 @@ type Readiness_Site struct {
 	// What the standbys that have been compared lack, before encoding.
 	BytesBehind uint64 `protobuf:"varint,4,opt,name=bytes_behind,json=bytesBehind,proto3" json:"bytes_behind,omitempty"`
 	// The commonest first.
-	Reasons []*Readiness_Reason `protobuf:"bytes,5,rep,name=reasons,proto3" json:"reasons,omitempty"`
-	// The sums of the trips' chances: of all, and of those that are not ready.
-	Expected         float64 `protobuf:"fixed64,6,opt,name=expected,proto3" json:"expected,omitempty"`
-	ExpectedNotReady float64 `protobuf:"fixed64,7,opt,name=expected_not_ready,json=expectedNotReady,proto3" json:"expected_not_ready,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Reasons       []*Readiness_Reason `protobuf:"bytes,5,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16537,7 +13610,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16550,7 +13623,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -16588,20 +13661,6 @@ func (x *Readiness_Site) GetReasons() []*Readiness_Reason {
 	return nil
 }
 
-func (x *Readiness_Site) GetExpected() float64 {
-	if x != nil {
-		return x.Expected
-	}
-	return 0
-}
-
-func (x *Readiness_Site) GetExpectedNotReady() float64 {
-	if x != nil {
-		return x.ExpectedNotReady
-	}
-	return 0
-}
-
 type Readiness_Reason struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -16612,7 +13671,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16624,7 +13683,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16637,7 +13696,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -16667,7 +13726,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16679,7 +13738,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16692,7 +13751,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -16727,7 +13786,7 @@ var File_driftdesk_v1_driftdesk_proto protoreflect.FileDescriptor
 
 const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
-	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x05\n" +
+	"\x1cdriftdesk/v1/driftdesk.proto\x12\fdriftdesk.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
@@ -16743,39 +13802,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x02in\x18) \x01(\v2\x16.driftdesk.v1.LinkLoadR\x02in\x12$\n" +
 	"\x0ecopy_ahead_off\x18* \x01(\bR\fcopyAheadOff\x12 \n" +
 	"\vuplink_mbit\x18\xdc\x01 \x01(\x01R\n" +
-	"uplinkMbit\x12$\n" +
-	"\rdownlink_mbit\x18\xfb\x01 \x01(\x01R\fdownlinkMbit\x12!\n" +
-	"\vrebalancing\x18\xfc\x01 \x01(\bR\vrebalancing\x12+\n" +
+	"uplinkMbit\x12+\n" +
 	"\x11rebooted_desktops\x18+ \x01(\rR\x10rebootedDesktops\x121\n" +
 	"\x14unreachable_desktops\x18, \x01(\rR\x13unreachableDesktops\x12\x1a\n" +
-	"\bprotocol\x18< \x01(\rR\bprotocol\x126\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x1b.driftdesk.v1.OffsiteCopiesR\aoffsite\"\x82\x02\n" +
-	"\rOffsiteCopies\x12-\n" +
-	"\x04goal\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04goal\x12\"\n" +
-	"\rno_other_site\x18\x02 \x01(\bR\vnoOtherSite\x12\x16\n" +
-	"\x06copied\x18\x03 \x01(\rR\x06copied\x12\x1a\n" +
-	"\buncopied\x18\x04 \x01(\rR\buncopied\x12\x14\n" +
-	"\x05fresh\x18\x05 \x01(\rR\x05fresh\x12!\n" +
-	"\fmissing_goal\x18\x06 \x01(\rR\vmissingGoal\x121\n" +
-	"\x06oldest\x18\a \x01(\v2\x19.google.protobuf.DurationR\x06oldest\"\xae\x01\n" +
-	"\vOffsiteCopy\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x129\n" +
-	"\n" +
-	"none_since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tnoneSince\x12\x1f\n" +
-	"\vmisses_goal\x18\x04 \x01(\bR\n" +
-	"missesGoal\"\xdf\x02\n" +
-	"\rOffsiteReport\x12=\n" +
-	"\bdesktops\x18\x01 \x03(\v2!.driftdesk.v1.OffsiteReport.EntryR\bdesktops\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\"\n" +
-	"\rno_other_site\x18\x03 \x01(\bR\vnoOtherSite\x1a\xbd\x01\n" +
-	"\x05Entry\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\x123\n" +
-	"\aoffsite\x18\x05 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\x12)\n" +
-	"\x10copy_unreachable\x18\x06 \x01(\bR\x0fcopyUnreachable\"\xe1\x01\n" +
+	"\bprotocol\x18< \x01(\rR\bprotocol\"\xe1\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -16834,44 +13864,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.driftdesk.v1.TokenStateR\x05state\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x1b\n" +
 	"\tissued_by\x18\x06 \x01(\tR\bissuedBy\x124\n" +
-	"\aexpires\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\x18\n" +
-	"\x16GetCapabilitiesRequest\"Z\n" +
-	"\x17GetCapabilitiesResponse\x12!\n" +
-	"\fsigned_calls\x18\x01 \x01(\bR\vsignedCalls\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xa1\x03\n" +
-	"\x12SetProviderRequest\x12\x10\n" +
-	"\x03off\x18\x01 \x01(\bR\x03off\x12\x16\n" +
-	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1b\n" +
-	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12\x0e\n" +
-	"\x02ca\x18\x04 \x01(\tR\x02ca\x12\x16\n" +
-	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12\x1d\n" +
-	"\n" +
-	"user_claim\x18\x06 \x01(\tR\tuserClaim\x12!\n" +
-	"\fgroups_claim\x18\a \x01(\tR\vgroupsClaim\x12\x14\n" +
-	"\x05users\x18\b \x03(\tR\x05users\x12\x18\n" +
-	"\aviewers\x18\t \x03(\tR\aviewers\x12\x1a\n" +
-	"\bhelpdesk\x18\n" +
-	" \x03(\tR\bhelpdesk\x12\x16\n" +
-	"\x06admins\x18\v \x03(\tR\x06admins\x123\n" +
-	"\arecheck\x18\f \x01(\v2\x19.google.protobuf.DurationR\arecheck\x12-\n" +
-	"\x04life\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04life\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
-	"\x13SetProviderResponse\"7\n" +
-	"\rSignInRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\x98\x01\n" +
-	"\x0eSignInResponse\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x121\n" +
-	"\bdesktops\x18\x03 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xc9\x01\n" +
+	"\aexpires\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\xaa\x01\n" +
 	"\x16IssueCredentialRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x124\n" +
 	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
-	"\x06secret\x18\x04 \x01(\tR\x06secret\x12\x1d\n" +
-	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\x12\x12\n" +
+	"\x06secret\x18\x04 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x87\x01\n" +
 	"\x17IssueCredentialResponse\x128\n" +
 	"\n" +
@@ -16885,19 +13883,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\xa3\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x84\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x1d\n" +
-	"\n" +
-	"signed_out\x18\x03 \x01(\bR\tsignedOut\"~\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"~\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xba\v\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xf8\a\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -16924,34 +13920,16 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vleaves_home\x18F \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"leavesHome\x12:\n" +
 	"\vleaves_work\x18G \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"leavesWork\x126\n" +
-	"\n" +
-	"usual_days\x18\xe6\x01 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\x122\n" +
-	"\bbookings\x18\xe7\x01 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\x12<\n" +
-	"\x0fexpected_reboot\x18\xe8\x01 \x01(\v2\x12.driftdesk.v1.SpanR\x0eexpectedReboot\x12:\n" +
-	"\n" +
-	"came_ahead\x18\xe9\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tcameAhead\x120\n" +
-	"\aoutlook\x18\xea\x01 \x01(\v2\x15.driftdesk.v1.OutlookR\aoutlook\x122\n" +
+	"leavesWork\x122\n" +
 	"\bdeletion\x18  \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x12\n" +
-	"\x04cpus\x182 \x01(\rR\x04cpus\x12\x1b\n" +
-	"\bfirmware\x18\x84\x02 \x01(\tR\bfirmware\x12\x1d\n" +
-	"\tprocessor\x18\x85\x02 \x01(\tR\tprocessor\x12*\n" +
+	"\x04cpus\x182 \x01(\rR\x04cpus\x12*\n" +
 	"\x11guest_args_digest\x183 \x01(\tR\x0fguestArgsDigest\x12\x1f\n" +
 	"\vpowered_off\x18( \x01(\bR\n" +
 	"poweredOff\x12$\n" +
 	"\x0edisk_waits_for\x18S \x01(\tR\fdiskWaitsFor\x12\x19\n" +
 	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x12:\n" +
 	"\n" +
-	"fails_over\x18\xdd\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tfailsOver\x126\n" +
-	"\n" +
-	"held_flows\x18\xf0\x01 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x124\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"i\n" +
-	"\bHeldFlow\x12\x1a\n" +
-	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
-	"\n" +
-	"guest_port\x18\x03 \x01(\rR\tguestPort\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\"\x8e\x01\n" +
+	"fails_over\x18\xdd\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tfailsOver\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
@@ -16966,7 +13944,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x03Pin\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x9b\x02\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xfe\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12.\n" +
@@ -16974,14 +13952,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x1b\n" +
 	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x124\n" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
-	"\bdesktops\x18\a \x03(\tR\bdesktops\x12\x1b\n" +
-	"\tsigned_in\x18\b \x01(\bR\bsignedIn\"\xdf\x01\n" +
+	"\bdesktops\x18\a \x03(\tR\bdesktops\"\xdf\x01\n" +
 	"\x05Stall\x120\n" +
 	"\x05ended\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12?\n" +
-	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xb1\v\n" +
+	"\x0elength_at_most\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\flengthAtMost\"\xe2\n" +
+	"\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -17015,9 +13993,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06rounds\x18\x1e \x03(\v2\x13.driftdesk.v1.RoundR\x06rounds\x12(\n" +
 	"\x10last_delta_bytes\x18\x1f \x01(\x04R\x0elastDeltaBytes\x12\x1f\n" +
 	"\vwhole_bytes\x18  \x01(\x04R\n" +
-	"wholeBytes\x12 \n" +
-	"\vbytes_saved\x18\xed\x01 \x01(\x04R\n" +
-	"bytesSaved\x12+\n" +
+	"wholeBytes\x12+\n" +
 	"\x06reboot\x18( \x01(\v2\x13.driftdesk.v1.StallR\x06reboot\x12\x12\n" +
 	"\x04user\x18, \x01(\tR\x04user\x12-\n" +
 	"\x04took\x18) \x01(\v2\x19.google.protobuf.DurationR\x04took\x126\n" +
@@ -17025,8 +14001,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"time_spent\x18* \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12;\n" +
 	"\vpunctuality\x18+ \x01(\x0e2\x19.driftdesk.v1.PunctualityR\vpunctuality\x12\x19\n" +
 	"\bin_doubt\x18- \x01(\bR\ainDoubt\x12!\n" +
-	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\x12+\n" +
-	"\x04kind\x18\xe6\x01 \x01(\x0e2\x16.driftdesk.v1.MoveKindR\x04kind\"\xd8\x01\n" +
+	"\ffully_hashed\x18. \x01(\bR\vfullyHashed\"\xd8\x01\n" +
 	"\tTimeSpent\x121\n" +
 	"\x06queued\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06queued\x123\n" +
 	"\asending\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asending\x12-\n" +
@@ -17076,7 +14051,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdesktops\x18\x01 \x03(\v2\x1c.driftdesk.v1.DesktopSummaryR\bdesktops\x12\x18\n" +
 	"\amatches\x18\x02 \x01(\rR\amatches\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12+\n" +
-	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\x81\x04\n" +
+	"\x11unreachable_sites\x18\x04 \x03(\tR\x10unreachableSites\"\xcb\x03\n" +
 	"\x0eDesktopSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
@@ -17093,8 +14068,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bdegraded\x18\f \x01(\bR\bdegraded\x12\x16\n" +
 	"\x06pinned\x18\r \x01(\bR\x06pinned\x122\n" +
 	"\bdeletion\x18\x0e \x01(\v2\x16.driftdesk.v1.DeletionR\bdeletion\x12\x19\n" +
-	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\x124\n" +
-	"\aoffsite\x18\xd2\x01 \x01(\v2\x19.driftdesk.v1.OffsiteCopyR\aoffsite\"\xf6\x02\n" +
+	"\atrouble\x18\xdc\x01 \x01(\tR\atrouble\"\xf6\x02\n" +
 	"\x10ListMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\adesktop\x18\x02 \x01(\tR\adesktop\x12\x12\n" +
@@ -17152,7 +14126,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\v \x03(\tR\x10unreachableSites\x12'\n" +
 	"\x0ftruncated_sites\x18\f \x03(\tR\x0etruncatedSites\x12\x1d\n" +
 	"\n" +
-	"lost_sites\x18\r \x03(\tR\tlostSites\"\x8f\x04\n" +
+	"lost_sites\x18\r \x03(\tR\tlostSites\"\x8e\x03\n" +
 	"\vMoveFigures\x12\x17\n" +
 	"\aon_time\x18\x01 \x01(\rR\x06onTime\x12\x12\n" +
 	"\x04late\x18\x02 \x01(\rR\x04late\x12+\n" +
@@ -17163,16 +14137,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04wait\x18\a \x01(\v2\x14.driftdesk.v1.SpreadR\x04wait\x12,\n" +
 	"\x06freeze\x18\b \x01(\v2\x14.driftdesk.v1.SpreadR\x06freeze\x12\x1d\n" +
 	"\n" +
-	"bytes_sent\x18\t \x01(\x04R\tbytesSent\x12 \n" +
-	"\vbytes_saved\x18\xed\x01 \x01(\x04R\n" +
-	"bytesSaved\x126\n" +
+	"bytes_sent\x18\t \x01(\x04R\tbytesSent\x126\n" +
 	"\n" +
 	"time_spent\x18\n" +
-	" \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpent\x12 \n" +
-	"\vmoved_ahead\x18\xe6\x01 \x01(\rR\n" +
-	"movedAhead\x12\x15\n" +
-	"\x05found\x18\xe7\x01 \x01(\rR\x05found\x12$\n" +
-	"\rwrong_guesses\x18\xe8\x01 \x01(\rR\fwrongGuessesB\x12\n" +
+	" \x01(\v2\x17.driftdesk.v1.TimeSpentR\ttimeSpentB\x12\n" +
 	"\x10_on_time_percent\"\x95\x01\n" +
 	"\x06Spread\x121\n" +
 	"\x06median\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06median\x12+\n" +
@@ -17213,21 +14181,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"other_site\x18\x02 \x01(\tR\totherSite\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\rR\x04late\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x93\x02\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x84\x01\n" +
 	"\fSiteMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\x12#\n" +
-	"\rdownlink_mbit\x18\x05 \x01(\x01R\fdownlinkMbit\x12\x1d\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\x12\x1d\n" +
 	"\n" +
 	"copy_ahead\x18\x04 \x01(\bR\tcopyAhead\x12\x17\n" +
-	"\x06closed\x18\xdc\x01 \x01(\bR\x06closed\x120\n" +
-	"\bcore_use\x18\x06 \x03(\v2\x15.driftdesk.v1.CoreUseR\acoreUse\x126\n" +
-	"\tmove_cost\x18\a \x01(\v2\x19.google.protobuf.DurationR\bmoveCost\"\x82\x01\n" +
-	"\aCoreUse\x120\n" +
-	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x121\n" +
-	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\x01R\x04busy\"\x92\x04\n" +
+	"\x06closed\x18\xdc\x01 \x01(\bR\x06closed\"\xf0\x03\n" +
 	"\x0fDesktopMeasures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -17242,18 +14203,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x16churn_bytes_per_second\x18\n" +
 	" \x01(\x01R\x13churnBytesPerSecond\x12#\n" +
 	"\rstandby_sites\x18\v \x03(\tR\fstandbySites\x12T\n" +
-	"\rlacking_bytes\x18\f \x03(\v2/.driftdesk.v1.DesktopMeasures.LackingBytesEntryR\flackingBytes\x12 \n" +
-	"\fmay_go_ahead\x18\r \x01(\bR\n" +
-	"mayGoAhead\x1a?\n" +
+	"\rlacking_bytes\x18\f \x03(\v2/.driftdesk.v1.DesktopMeasures.LackingBytesEntryR\flackingBytes\x1a?\n" +
 	"\x11LackingBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +
 	"\x13ForecastRushRequest\x12/\n" +
 	"\x05ahead\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x12L\n" +
 	"\tlink_mbit\x18\x02 \x03(\v2/.driftdesk.v1.ForecastRushRequest.LinkMbitEntryR\blinkMbit\x12\x1c\n" +
-	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x12\x1f\n" +
-	"\vpatch_bytes\x18\x04 \x01(\x04R\n" +
-	"patchBytes\x1a;\n" +
+	"\tcommuters\x18\x03 \x01(\x01R\tcommuters\x1a;\n" +
 	"\rLinkMbitEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcd\x02\n" +
@@ -17267,7 +14224,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"unmeasured\x18\x06 \x01(\rR\n" +
 	"unmeasured\x12\x1a\n" +
-	"\bstranded\x18\a \x01(\rR\bstranded\"\xf2\x02\n" +
+	"\bstranded\x18\a \x01(\rR\bstranded\"\xbe\x02\n" +
 	"\fSiteForecast\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x12\n" +
@@ -17275,10 +14232,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fon_time_percent\x18\x04 \x01(\x01H\x00R\ronTimePercent\x88\x01\x01\x12(\n" +
 	"\x02in\x18\x05 \x01(\v2\x18.driftdesk.v1.LinkDemandR\x02in\x12*\n" +
 	"\x03out\x18\x06 \x01(\v2\x18.driftdesk.v1.LinkDemandR\x03out\x12\x12\n" +
-	"\x04mbit\x18\a \x01(\x01R\x04mbit\x12\x17\n" +
-	"\ain_mbit\x18\n" +
-	" \x01(\x01R\x06inMbit\x12\x19\n" +
-	"\bout_mbit\x18\v \x01(\x01R\aoutMbit\x12\x1f\n" +
+	"\x04mbit\x18\a \x01(\x01R\x04mbit\x12\x1f\n" +
 	"\vneeded_mbit\x18\b \x01(\x01R\n" +
 	"neededMbit\x12$\n" +
 	"\x0elate_with_room\x18\t \x01(\rR\flateWithRoomB\x12\n" +
@@ -17440,12 +14394,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x03 \x01(\tR\x0eunchangedSince\"m\n" +
 	"\x11FindImageResponse\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12-\n" +
-	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x95\x01\n" +
+	"\aremoved\x18\x02 \x01(\v2\x13.driftdesk.v1.ImageR\aremoved\"\x81\x01\n" +
 	"\x12RecordImageRequest\x12)\n" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
 	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
-	"\x04lend\x18\x04 \x01(\bR\x04lend\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
 	"\x13RecordImageResponse\"\x9f\x01\n" +
 	"\n" +
@@ -17488,7 +14441,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"`\n" +
 	"\x15CreateDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x16\n" +
-	"\x06notice\x18\x02 \x01(\tR\x06notice\"\x86\x02\n" +
+	"\x06notice\x18\x02 \x01(\tR\x06notice\"\xcf\x01\n" +
 	"\x13ListDesktopsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -17499,10 +14452,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\x12\x14\n" +
-	"\x05brief\x18\x0f \x01(\bR\x05brief\x12\x1f\n" +
-	"\vknown_lists\x18\x10 \x03(\x06R\n" +
-	"knownLists\"\xa3\x01\n" +
+	"withTokens\"\xa3\x01\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
@@ -17517,31 +14467,20 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"G\n" +
 	"\x14StartDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"?\n" +
-	"\x15RestartDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"I\n" +
-	"\x16RestartDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x18\n" +
-	"\x16ListOwnDesktopsRequest\"\x8f\x01\n" +
-	"\x17ListOwnDesktopsResponse\x121\n" +
-	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
-	"\x05sites\x18\x03 \x03(\tR\x05sites\"\x87\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x87\x01\n" +
 	"\x12StopDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xb0\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x92\x01\n" +
 	"\x12SetHardwareRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x01(\rR\x04cpus\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1c\n" +
-	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x12\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13SetHardwareResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"m\n" +
@@ -17569,7 +14508,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x13ListDeletedResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12/\n" +
 	"\awaiting\x18\x02 \x03(\v2\x15.driftdesk.v1.ErasureR\awaiting\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xa4\x02\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"\xed\x01\n" +
 	"\x11SetCommuteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\thome_site\x18\x02 \x01(\tR\bhomeSite\x12\x1b\n" +
@@ -17577,67 +14516,25 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vleaves_home\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"leavesHome\x12:\n" +
 	"\vleaves_work\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"leavesWork\x125\n" +
-	"\n" +
-	"usual_days\x18\x06 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x1e\n" +
-	"\bWeekdays\x12\x12\n" +
-	"\x04days\x18\x01 \x03(\rR\x04days\"\xbf\x01\n" +
-	"\aOutlook\x120\n" +
-	"\x05trips\x18\x01 \x03(\v2\x1a.driftdesk.v1.ExpectedTripR\x05trips\x12\"\n" +
-	"\rgoes_ahead_to\x18\x02 \x01(\tR\vgoesAheadTo\x129\n" +
-	"\n" +
-	"goes_ahead\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tgoesAhead\x12#\n" +
-	"\rstays_because\x18\x04 \x01(\tR\fstaysBecause\"f\n" +
-	"\fExpectedTrip\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
-	"\x06chance\x18\x03 \x01(\x01R\x06chance\"\xc1\x01\n" +
-	"\aBooking\x12\x12\n" +
-	"\x04date\x18\x01 \x01(\tR\x04date\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04home\x18\x03 \x01(\bR\x04home\x12\x16\n" +
-	"\x06cancel\x18\x04 \x01(\bR\x06cancel\x122\n" +
-	"\x06begins\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06begins\x12.\n" +
-	"\x04ends\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x04ends\"\x85\x01\n" +
-	"\vBookRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\bbookings\x18\x02 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\x12\x1b\n" +
-	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"A\n" +
-	"\fBookResponse\x121\n" +
-	"\bbookings\x18\x01 \x03(\v2\x15.driftdesk.v1.BookingR\bbookings\"h\n" +
-	"\x04Span\x12.\n" +
-	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
-	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"i\n" +
-	"\x13ExpectRebootRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
-	"\x06reboot\x18\x02 \x01(\v2\x12.driftdesk.v1.SpanR\x06reboot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x16\n" +
-	"\x14ExpectRebootResponse\"K\n" +
-	"\x12SetCommuteResponse\x125\n" +
-	"\n" +
-	"usual_days\x18\x01 \x01(\v2\x16.driftdesk.v1.WeekdaysR\tusualDays\"\xc8\x05\n" +
+	"leavesWork\x12\x12\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x14\n" +
+	"\x12SetCommuteResponse\"\xa1\x04\n" +
 	"\tReadiness\x122\n" +
 	"\x05trips\x18\x01 \x03(\v2\x1c.driftdesk.v1.Readiness.TripR\x05trips\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x122\n" +
-	"\x05sites\x18\x03 \x03(\v2\x1c.driftdesk.v1.Readiness.SiteR\x05sites\x1a\xf0\x01\n" +
+	"\x05sites\x18\x03 \x03(\v2\x1c.driftdesk.v1.Readiness.SiteR\x05sites\x1a\x93\x01\n" +
 	"\x04Trip\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12/\n" +
 	"\astandby\x18\x03 \x01(\v2\x15.driftdesk.v1.StandbyR\astandby\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\x126\n" +
-	"\bexpected\x18\x06 \x01(\v2\x1a.driftdesk.v1.ExpectedTripR\bexpected\x12#\n" +
-	"\ralready_there\x18\a \x01(\bR\falreadyThere\x1a\xf4\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x1a\xaa\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\rR\x05ready\x12\x1b\n" +
 	"\tnot_ready\x18\x03 \x01(\rR\bnotReady\x12!\n" +
 	"\fbytes_behind\x18\x04 \x01(\x04R\vbytesBehind\x128\n" +
-	"\areasons\x18\x05 \x03(\v2\x1e.driftdesk.v1.Readiness.ReasonR\areasons\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\x01R\bexpected\x12,\n" +
-	"\x12expected_not_ready\x18\a \x01(\x01R\x10expectedNotReady\x1a<\n" +
+	"\areasons\x18\x05 \x03(\v2\x1e.driftdesk.v1.Readiness.ReasonR\areasons\x1a<\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdesktops\x18\x02 \x01(\rR\bdesktops\"\f\n" +
@@ -17655,84 +14552,25 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\brecovery\x18\x06 \x01(\bH\x00R\brecoveryB\t\n" +
 	"\asubject\"1\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\tR\brevision\"\xfe\x01\n" +
-	"\bSnapshot\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\x03 \x01(\tR\x04kind\x120\n" +
-	"\x05taken\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
-	"\aby_user\x18\x06 \x01(\bR\x06byUser\x12\x1d\n" +
-	"\n" +
-	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12\x14\n" +
-	"\x05sites\x18\b \x03(\tR\x05sites\x12\x14\n" +
-	"\x05nodes\x18\t \x03(\tR\x05nodes\x12\x14\n" +
-	"\x05stray\x18\n" +
-	" \x01(\bR\x05stray\"*\n" +
-	"\x14ListSnapshotsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
-	"\x15ListSnapshotsResponse\x124\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x16.driftdesk.v1.SnapshotR\tsnapshots\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bhostless\x18\x04 \x01(\tR\bhostless\x12\x1d\n" +
-	"\n" +
-	"desktop_id\x18\x05 \x01(\tR\tdesktopId\x12#\n" +
-	"\rdamaged_nodes\x18\x06 \x03(\tR\fdamagedNodes\"x\n" +
-	"\x13TakeSnapshotRequest\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"J\n" +
-	"\x14TakeSnapshotResponse\x122\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\"[\n" +
-	"\x15DeleteSnapshotRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
-	"\x16DeleteSnapshotResponse\x12+\n" +
-	"\x11unreachable_sites\x18\x01 \x03(\tR\x10unreachableSites\"\\\n" +
-	"\x16RollBackDesktopRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x9e\x01\n" +
-	"\x17RollBackDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12&\n" +
-	"\x02to\x18\x02 \x01(\v2\x16.driftdesk.v1.SnapshotR\x02to\x12*\n" +
-	"\x04undo\x18\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\x04undo\"\xa5\x01\n" +
-	"\x14CloneSnapshotRequest\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\x12\x16\n" +
-	"\x06source\x18\x04 \x01(\tR\x06source\x12\x1a\n" +
-	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
-	"\x15CloneSnapshotResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"=\n" +
+	"\brevision\x18\x01 \x01(\tR\brevision\"'\n" +
 	"\x11ExportDiskRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\tR\x05since\"\x9e\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"_\n" +
 	"\x12ExportDiskResponse\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\tR\acontent\x12#\n" +
-	"\rsince_content\x18\x05 \x01(\tR\fsinceContent\"M\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"M\n" +
 	"\x0fOpenDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"&\n" +
 	"\x10OpenDiskResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xad\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"z\n" +
 	"\x12RequestMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1c\n" +
-	"\tfollowing\x18\x04 \x01(\bR\tfollowing\x121\n" +
-	"\x06waited\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x12\n" +
+	"\tfollowing\x18\x04 \x01(\bR\tfollowing\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"=\n" +
 	"\x13RequestMoveResponse\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.driftdesk.v1.MoveR\x04move\"6\n" +
@@ -17761,30 +14599,19 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
 	"\b_passing\"\x15\n" +
-	"\x13PrepareMoveResponse\"\xbc\x02\n" +
+	"\x13PrepareMoveResponse\"\x8f\x01\n" +
 	"\x10SetUplinkRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
-	"\x04mbit\x18\x02 \x01(\x01H\x00R\x04mbit\x88\x01\x01\x12(\n" +
-	"\rdownlink_mbit\x18\x04 \x01(\x01H\x01R\fdownlinkMbit\x88\x01\x01\x12\"\n" +
+	"\x04mbit\x18\x02 \x01(\x01H\x00R\x04mbit\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"copy_ahead\x18\x03 \x01(\bH\x02R\tcopyAhead\x88\x01\x01\x12\"\n" +
-	"\n" +
-	"move_ahead\x18\x05 \x01(\bH\x03R\tmoveAhead\x88\x01\x01\x12<\n" +
-	"\foffsite_goal\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\voffsiteGoal\x12\x12\n" +
+	"copy_ahead\x18\x03 \x01(\bH\x01R\tcopyAhead\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\a\n" +
-	"\x05_mbitB\x10\n" +
-	"\x0e_downlink_mbitB\r\n" +
-	"\v_copy_aheadB\r\n" +
-	"\v_move_ahead\"\xdc\x01\n" +
-	"\x11SetUplinkResponse\x12\"\n" +
+	"\x05_mbitB\r\n" +
+	"\v_copy_ahead\"F\n" +
+	"\x11SetUplinkResponse\x12\x12\n" +
+	"\x04mbit\x18\x01 \x01(\x01R\x04mbit\x12\x1d\n" +
 	"\n" +
-	"move_ahead\x18\x05 \x01(\bH\x00R\tmoveAhead\x88\x01\x01\x12<\n" +
-	"\foffsite_goal\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\voffsiteGoal\x12\x12\n" +
-	"\x04mbit\x18\x01 \x01(\x01R\x04mbit\x12#\n" +
-	"\rdownlink_mbit\x18\x03 \x01(\x01R\fdownlinkMbit\x12\x1d\n" +
-	"\n" +
-	"copy_ahead\x18\x02 \x01(\bR\tcopyAheadB\r\n" +
-	"\v_move_ahead\"9\n" +
+	"copy_ahead\x18\x02 \x01(\bR\tcopyAhead\"9\n" +
 	"\x13ForecastMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"\xa0\x04\n" +
@@ -17806,7 +14633,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06freeze\x18\f \x01(\v2\x19.google.protobuf.DurationR\x06freeze\x121\n" +
 	"\x06queued\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06queued\x12\x1f\n" +
 	"\vmoves_ahead\x18\x0e \x01(\rR\n" +
-	"movesAhead\"\x98\x04\n" +
+	"movesAhead\"\xdb\x03\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x120\n" +
@@ -17824,9 +14651,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seat\x18\f \x01(\bR\x04seat\x12\x1c\n" +
 	"\tobstacles\x18\r \x03(\tR\tobstacles\x12\x1a\n" +
 	"\bcautions\x18\x0e \x03(\tR\bcautions\x12+\n" +
-	"\x11removal_overtaken\x18\x0f \x01(\bR\x10removalOvertaken\x12\x15\n" +
-	"\x05flows\x18\xf0\x01 \x01(\rR\x05flows\x12$\n" +
-	"\rflows_unknown\x18\xf1\x01 \x01(\bR\fflowsUnknown\"k\n" +
+	"\x11removal_overtaken\x18\x0f \x01(\bR\x10removalOvertaken\"k\n" +
 	"\x11StartDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\bremoving\x18\x02 \x01(\bR\bremoving\x12\x0e\n" +
@@ -17840,13 +14665,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xd5\x01\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\x93\x01\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
-	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12)\n" +
-	"\x10unsafe_snapshots\x18\x04 \x01(\rR\x0funsafeSnapshots\x12\x15\n" +
-	"\x05flows\x18\xf0\x01 \x01(\rR\x05flows\"k\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"k\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +
@@ -17862,10 +14685,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
-	"\x13RecordPauseResponse\"*\n" +
-	"\x14RebalanceSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x17\n" +
-	"\x15RebalanceSiteResponse\"R\n" +
+	"\x13RecordPauseResponse\"R\n" +
 	"\x14AssignDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -17884,13 +14704,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04plan\x18\x04 \x01(\bR\x04plan\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x9e\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x8a\x01\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +
-	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\x12\x12\n" +
-	"\x04page\x18\n" +
-	" \x01(\tR\x04page\"'\n" +
+	"\x11unreachable_sites\x18\x03 \x03(\tR\x10unreachableSites\"'\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"n\n" +
 	"\x12ListTokensResponse\x12+\n" +
@@ -17924,13 +14742,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\x97\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\x81\x01\n" +
 	"\x12DeclareLostRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\tR\x04seen\x12%\n" +
-	"\x0eaccepted_risks\x18\x04 \x03(\tR\racceptedRisks\x12\x14\n" +
-	"\x05proof\x18\x05 \x01(\fR\x05proof\"\xb3\x01\n" +
+	"\x0eaccepted_risks\x18\x04 \x03(\tR\racceptedRisks\"\xb3\x01\n" +
 	"\x13DeclareLostResponse\x12\"\n" +
 	"\fconsequences\x18\x01 \x03(\tR\fconsequences\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
@@ -17948,7 +14765,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vaside_nodes\x18\t \x03(\tR\n" +
 	"asideNodes\x12!\n" +
 	"\fabsent_nodes\x18\n" +
-	" \x03(\tR\vabsentNodes\"\xf3\x01\n" +
+	" \x03(\tR\vabsentNodes\"\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -17958,8 +14775,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12\x16\n" +
 	"\x06layers\x18\f \x03(\tR\x06layers\x12\x16\n" +
-	"\x06keeper\x18\a \x01(\bR\x06keeper\x12\x18\n" +
-	"\adeleted\x18\r \x01(\bR\adeleted\".\n" +
+	"\x06keeper\x18\a \x01(\bR\x06keeper\".\n" +
 	"\x16ListCheckpointsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"U\n" +
 	"\x17ListCheckpointsResponse\x12:\n" +
@@ -18046,7 +14862,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vPunctuality\x12\x1b\n" +
 	"\x17PUNCTUALITY_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PUNCTUALITY_ON_TIME\x10\x01\x12\x14\n" +
-	"\x10PUNCTUALITY_LATE\x10\x02*\xf8\x01\n" +
+	"\x10PUNCTUALITY_LATE\x10\x02*\xdc\x01\n" +
 	"\rDesktopFilter\x12\x1e\n" +
 	"\x1aDESKTOP_FILTER_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DESKTOP_FILTER_MOVING\x10\x01\x12\x1a\n" +
@@ -18055,21 +14871,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x16DESKTOP_FILTER_DELETED\x10\x04\x12\x1b\n" +
 	"\x17DESKTOP_FILTER_REBOOTED\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aDESKTOP_FILTER_UNREACHABLE\x10\v\x12\x1a\n" +
-	"\x16DESKTOP_FILTER_EXPOSED\x10\f*\x86\x01\n" +
+	"\x1aDESKTOP_FILTER_UNREACHABLE\x10\v*\x86\x01\n" +
 	"\n" +
 	"LayerState\x12\x1b\n" +
 	"\x17LAYER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x04*\x80\x01\n" +
-	"\bMoveKind\x12\x19\n" +
-	"\x15MOVE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
-	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
-	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
-	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
-	"\x11MOVE_KIND_RETREAT\x10\x042\xef6\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\x81.\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -18104,26 +14913,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"GetDesktop\x12\x1f.driftdesk.v1.GetDesktopRequest\x1a .driftdesk.v1.GetDesktopResponse\x12U\n" +
 	"\fStartDesktop\x12!.driftdesk.v1.StartDesktopRequest\x1a\".driftdesk.v1.StartDesktopResponse\x12R\n" +
-	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12[\n" +
-	"\x0eRestartDesktop\x12#.driftdesk.v1.RestartDesktopRequest\x1a$.driftdesk.v1.RestartDesktopResponse\x12^\n" +
-	"\x0fListOwnDesktops\x12$.driftdesk.v1.ListOwnDesktopsRequest\x1a%.driftdesk.v1.ListOwnDesktopsResponse\x12R\n" +
+	"\vStopDesktop\x12 .driftdesk.v1.StopDesktopRequest\x1a!.driftdesk.v1.StopDesktopResponse\x12R\n" +
 	"\vSetHardware\x12 .driftdesk.v1.SetHardwareRequest\x1a!.driftdesk.v1.SetHardwareResponse\x12X\n" +
 	"\rDeleteDesktop\x12\".driftdesk.v1.DeleteDesktopRequest\x1a#.driftdesk.v1.DeleteDesktopResponse\x12[\n" +
 	"\x0eRestoreDesktop\x12#.driftdesk.v1.RestoreDesktopRequest\x1a$.driftdesk.v1.RestoreDesktopResponse\x12U\n" +
 	"\fEraseDesktop\x12!.driftdesk.v1.EraseDesktopRequest\x1a\".driftdesk.v1.EraseDesktopResponse\x12R\n" +
 	"\vListDeleted\x12 .driftdesk.v1.ListDeletedRequest\x1a!.driftdesk.v1.ListDeletedResponse\x12O\n" +
 	"\n" +
-	"SetCommute\x12\x1f.driftdesk.v1.SetCommuteRequest\x1a .driftdesk.v1.SetCommuteResponse\x12=\n" +
-	"\x04Book\x12\x19.driftdesk.v1.BookRequest\x1a\x1a.driftdesk.v1.BookResponse\x12U\n" +
-	"\fExpectReboot\x12!.driftdesk.v1.ExpectRebootRequest\x1a\".driftdesk.v1.ExpectRebootResponse\x12Q\n" +
+	"SetCommute\x12\x1f.driftdesk.v1.SetCommuteRequest\x1a .driftdesk.v1.SetCommuteResponse\x12Q\n" +
 	"\n" +
 	"ExportDisk\x12\x1f.driftdesk.v1.ExportDiskRequest\x1a .driftdesk.v1.ExportDiskResponse0\x01\x12M\n" +
-	"\bOpenDisk\x12\x1d.driftdesk.v1.OpenDiskRequest\x1a\x1e.driftdesk.v1.OpenDiskResponse(\x010\x01\x12X\n" +
-	"\rListSnapshots\x12\".driftdesk.v1.ListSnapshotsRequest\x1a#.driftdesk.v1.ListSnapshotsResponse\x12U\n" +
-	"\fTakeSnapshot\x12!.driftdesk.v1.TakeSnapshotRequest\x1a\".driftdesk.v1.TakeSnapshotResponse\x12[\n" +
-	"\x0eDeleteSnapshot\x12#.driftdesk.v1.DeleteSnapshotRequest\x1a$.driftdesk.v1.DeleteSnapshotResponse\x12^\n" +
-	"\x0fRollBackDesktop\x12$.driftdesk.v1.RollBackDesktopRequest\x1a%.driftdesk.v1.RollBackDesktopResponse\x12X\n" +
-	"\rCloneSnapshot\x12\".driftdesk.v1.CloneSnapshotRequest\x1a#.driftdesk.v1.CloneSnapshotResponse\x12R\n" +
+	"\bOpenDisk\x12\x1d.driftdesk.v1.OpenDiskRequest\x1a\x1e.driftdesk.v1.OpenDiskResponse(\x010\x01\x12R\n" +
 	"\vRequestMove\x12 .driftdesk.v1.RequestMoveRequest\x1a!.driftdesk.v1.RequestMoveResponse\x12N\n" +
 	"\tWatchMove\x12\x1e.driftdesk.v1.WatchMoveRequest\x1a\x1f.driftdesk.v1.WatchMoveResponse0\x01\x12R\n" +
 	"\vGetFullHash\x12 .driftdesk.v1.GetFullHashRequest\x1a!.driftdesk.v1.GetFullHashResponse\x12O\n" +
@@ -18140,7 +14940,6 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"PauseMoves\x12\x1f.driftdesk.v1.PauseMovesRequest\x1a .driftdesk.v1.PauseMovesResponse\x12R\n" +
 	"\vRecordPause\x12 .driftdesk.v1.RecordPauseRequest\x1a!.driftdesk.v1.RecordPauseResponse\x12X\n" +
-	"\rRebalanceSite\x12\".driftdesk.v1.RebalanceSiteRequest\x1a#.driftdesk.v1.RebalanceSiteResponse\x12X\n" +
 	"\rAssignDesktop\x12\".driftdesk.v1.AssignDesktopRequest\x1a#.driftdesk.v1.AssignDesktopResponse\x12O\n" +
 	"\n" +
 	"PinDesktop\x12\x1f.driftdesk.v1.PinDesktopRequest\x1a .driftdesk.v1.PinDesktopResponse\x12O\n" +
@@ -18159,10 +14958,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\tExpelNode\x12\x1e.driftdesk.v1.ExpelNodeRequest\x1a\x1f.driftdesk.v1.ExpelNodeResponse\x12^\n" +
 	"\x0fIssueCredential\x12$.driftdesk.v1.IssueCredentialRequest\x1a%.driftdesk.v1.IssueCredentialResponse\x12^\n" +
 	"\x0fListCredentials\x12$.driftdesk.v1.ListCredentialsRequest\x1a%.driftdesk.v1.ListCredentialsResponse\x12d\n" +
-	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12^\n" +
-	"\x0fGetCapabilities\x12$.driftdesk.v1.GetCapabilitiesRequest\x1a%.driftdesk.v1.GetCapabilitiesResponse\x12R\n" +
-	"\vSetProvider\x12 .driftdesk.v1.SetProviderRequest\x1a!.driftdesk.v1.SetProviderResponse\x12C\n" +
-	"\x06SignIn\x12\x1b.driftdesk.v1.SignInRequest\x1a\x1c.driftdesk.v1.SignInResponse\x12R\n" +
+	"\x11RevokeCredentials\x12&.driftdesk.v1.RevokeCredentialsRequest\x1a'.driftdesk.v1.RevokeCredentialsResponse\x12R\n" +
 	"\vDeclareLost\x12 .driftdesk.v1.DeclareLostRequest\x1a!.driftdesk.v1.DeclareLostResponse\x12X\n" +
 	"\rListSightings\x12\".driftdesk.v1.ListSightingsRequest\x1a#.driftdesk.v1.ListSightingsResponse\x12^\n" +
 	"\x0fListCheckpoints\x12$.driftdesk.v1.ListCheckpointsRequest\x1a%.driftdesk.v1.ListCheckpointsResponse\x12^\n" +
@@ -18185,8 +14981,8 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 	return file_driftdesk_v1_driftdesk_proto_rawDescData
 }
 
-var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 232)
+var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 194)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -18195,652 +14991,539 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(Punctuality)(0),                   // 4: driftdesk.v1.Punctuality
 	(DesktopFilter)(0),                 // 5: driftdesk.v1.DesktopFilter
 	(LayerState)(0),                    // 6: driftdesk.v1.LayerState
-	(MoveKind)(0),                      // 7: driftdesk.v1.MoveKind
-	(*Site)(nil),                       // 8: driftdesk.v1.Site
-	(*OffsiteCopies)(nil),              // 9: driftdesk.v1.OffsiteCopies
-	(*OffsiteCopy)(nil),                // 10: driftdesk.v1.OffsiteCopy
-	(*OffsiteReport)(nil),              // 11: driftdesk.v1.OffsiteReport
-	(*Node)(nil),                       // 12: driftdesk.v1.Node
-	(*Member)(nil),                     // 13: driftdesk.v1.Member
-	(*ListMembersRequest)(nil),         // 14: driftdesk.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),        // 15: driftdesk.v1.ListMembersResponse
-	(*InviteNodeRequest)(nil),          // 16: driftdesk.v1.InviteNodeRequest
-	(*InviteNodeResponse)(nil),         // 17: driftdesk.v1.InviteNodeResponse
-	(*JoinClusterRequest)(nil),         // 18: driftdesk.v1.JoinClusterRequest
-	(*JoinClusterResponse)(nil),        // 19: driftdesk.v1.JoinClusterResponse
-	(*ReaddressNodeRequest)(nil),       // 20: driftdesk.v1.ReaddressNodeRequest
-	(*ReaddressNodeResponse)(nil),      // 21: driftdesk.v1.ReaddressNodeResponse
-	(*ExpelNodeRequest)(nil),           // 22: driftdesk.v1.ExpelNodeRequest
-	(*ExpelNodeResponse)(nil),          // 23: driftdesk.v1.ExpelNodeResponse
-	(*Credential)(nil),                 // 24: driftdesk.v1.Credential
-	(*GetCapabilitiesRequest)(nil),     // 25: driftdesk.v1.GetCapabilitiesRequest
-	(*GetCapabilitiesResponse)(nil),    // 26: driftdesk.v1.GetCapabilitiesResponse
-	(*SetProviderRequest)(nil),         // 27: driftdesk.v1.SetProviderRequest
-	(*SetProviderResponse)(nil),        // 28: driftdesk.v1.SetProviderResponse
-	(*SignInRequest)(nil),              // 29: driftdesk.v1.SignInRequest
-	(*SignInResponse)(nil),             // 30: driftdesk.v1.SignInResponse
-	(*IssueCredentialRequest)(nil),     // 31: driftdesk.v1.IssueCredentialRequest
-	(*IssueCredentialResponse)(nil),    // 32: driftdesk.v1.IssueCredentialResponse
-	(*ListCredentialsRequest)(nil),     // 33: driftdesk.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),    // 34: driftdesk.v1.ListCredentialsResponse
-	(*RevokeCredentialsRequest)(nil),   // 35: driftdesk.v1.RevokeCredentialsRequest
-	(*RevokeCredentialsResponse)(nil),  // 36: driftdesk.v1.RevokeCredentialsResponse
-	(*Image)(nil),                      // 37: driftdesk.v1.Image
-	(*Desktop)(nil),                    // 38: driftdesk.v1.Desktop
-	(*HeldFlow)(nil),                   // 39: driftdesk.v1.HeldFlow
-	(*Deletion)(nil),                   // 40: driftdesk.v1.Deletion
-	(*Erasure)(nil),                    // 41: driftdesk.v1.Erasure
-	(*Pin)(nil),                        // 42: driftdesk.v1.Pin
-	(*Token)(nil),                      // 43: driftdesk.v1.Token
-	(*Stall)(nil),                      // 44: driftdesk.v1.Stall
-	(*Move)(nil),                       // 45: driftdesk.v1.Move
-	(*TimeSpent)(nil),                  // 46: driftdesk.v1.TimeSpent
-	(*Round)(nil),                      // 47: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),         // 48: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),        // 49: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                   // 50: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),          // 51: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),         // 52: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),      // 53: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),     // 54: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),             // 55: driftdesk.v1.DesktopSummary
-	(*ListMovesRequest)(nil),           // 56: driftdesk.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),          // 57: driftdesk.v1.ListMovesResponse
-	(*Traffic)(nil),                    // 58: driftdesk.v1.Traffic
-	(*LinkUse)(nil),                    // 59: driftdesk.v1.LinkUse
-	(*ReportRushRequest)(nil),          // 60: driftdesk.v1.ReportRushRequest
-	(*ReportRushResponse)(nil),         // 61: driftdesk.v1.ReportRushResponse
-	(*MoveFigures)(nil),                // 62: driftdesk.v1.MoveFigures
-	(*Spread)(nil),                     // 63: driftdesk.v1.Spread
-	(*LinkReport)(nil),                 // 64: driftdesk.v1.LinkReport
-	(*MeasureRushRequest)(nil),         // 65: driftdesk.v1.MeasureRushRequest
-	(*MeasureRushResponse)(nil),        // 66: driftdesk.v1.MeasureRushResponse
-	(*SlowRoute)(nil),                  // 67: driftdesk.v1.SlowRoute
-	(*SiteMeasures)(nil),               // 68: driftdesk.v1.SiteMeasures
-	(*CoreUse)(nil),                    // 69: driftdesk.v1.CoreUse
-	(*DesktopMeasures)(nil),            // 70: driftdesk.v1.DesktopMeasures
-	(*ForecastRushRequest)(nil),        // 71: driftdesk.v1.ForecastRushRequest
-	(*ForecastRushResponse)(nil),       // 72: driftdesk.v1.ForecastRushResponse
-	(*SiteForecast)(nil),               // 73: driftdesk.v1.SiteForecast
-	(*LinkDemand)(nil),                 // 74: driftdesk.v1.LinkDemand
-	(*ListStandbysRequest)(nil),        // 75: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),       // 76: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),             // 77: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                    // 78: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),        // 79: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),       // 80: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                  // 81: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                   // 82: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                       // 83: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),          // 84: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),         // 85: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                  // 86: driftdesk.v1.Checksums
-	(*Event)(nil),                      // 87: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),          // 88: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 89: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),              // 90: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),             // 91: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),         // 92: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),        // 93: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),          // 94: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),         // 95: driftdesk.v1.StackImageResponse
-	(*InspectImageRequest)(nil),        // 96: driftdesk.v1.InspectImageRequest
-	(*InspectImageResponse)(nil),       // 97: driftdesk.v1.InspectImageResponse
-	(*PushImageRequest)(nil),           // 98: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 99: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 100: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 101: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 102: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 103: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 104: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 105: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 106: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 107: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 108: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 109: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 110: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 111: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 112: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 113: driftdesk.v1.CreateDesktopRequest
-	(*CreateDesktopResponse)(nil),      // 114: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 115: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 116: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 117: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 118: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 119: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 120: driftdesk.v1.StartDesktopResponse
-	(*RestartDesktopRequest)(nil),      // 121: driftdesk.v1.RestartDesktopRequest
-	(*RestartDesktopResponse)(nil),     // 122: driftdesk.v1.RestartDesktopResponse
-	(*ListOwnDesktopsRequest)(nil),     // 123: driftdesk.v1.ListOwnDesktopsRequest
-	(*ListOwnDesktopsResponse)(nil),    // 124: driftdesk.v1.ListOwnDesktopsResponse
-	(*StopDesktopRequest)(nil),         // 125: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 126: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 127: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 128: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 129: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 130: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 131: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 132: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 133: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 134: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 135: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 136: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 137: driftdesk.v1.SetCommuteRequest
-	(*Weekdays)(nil),                   // 138: driftdesk.v1.Weekdays
-	(*Outlook)(nil),                    // 139: driftdesk.v1.Outlook
-	(*ExpectedTrip)(nil),               // 140: driftdesk.v1.ExpectedTrip
-	(*Booking)(nil),                    // 141: driftdesk.v1.Booking
-	(*BookRequest)(nil),                // 142: driftdesk.v1.BookRequest
-	(*BookResponse)(nil),               // 143: driftdesk.v1.BookResponse
-	(*Span)(nil),                       // 144: driftdesk.v1.Span
-	(*ExpectRebootRequest)(nil),        // 145: driftdesk.v1.ExpectRebootRequest
-	(*ExpectRebootResponse)(nil),       // 146: driftdesk.v1.ExpectRebootResponse
-	(*SetCommuteResponse)(nil),         // 147: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 148: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 149: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 150: driftdesk.v1.Overtaken
-	(*GetRevisionRequest)(nil),         // 151: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 152: driftdesk.v1.GetRevisionResponse
-	(*Snapshot)(nil),                   // 153: driftdesk.v1.Snapshot
-	(*ListSnapshotsRequest)(nil),       // 154: driftdesk.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),      // 155: driftdesk.v1.ListSnapshotsResponse
-	(*TakeSnapshotRequest)(nil),        // 156: driftdesk.v1.TakeSnapshotRequest
-	(*TakeSnapshotResponse)(nil),       // 157: driftdesk.v1.TakeSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),      // 158: driftdesk.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),     // 159: driftdesk.v1.DeleteSnapshotResponse
-	(*RollBackDesktopRequest)(nil),     // 160: driftdesk.v1.RollBackDesktopRequest
-	(*RollBackDesktopResponse)(nil),    // 161: driftdesk.v1.RollBackDesktopResponse
-	(*CloneSnapshotRequest)(nil),       // 162: driftdesk.v1.CloneSnapshotRequest
-	(*CloneSnapshotResponse)(nil),      // 163: driftdesk.v1.CloneSnapshotResponse
-	(*ExportDiskRequest)(nil),          // 164: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 165: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 166: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 167: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 168: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 169: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 170: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 171: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 172: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 173: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 174: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 175: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 176: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 177: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 178: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 179: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 180: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 181: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 182: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 183: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 184: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 185: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 186: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 187: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 188: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 189: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 190: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 191: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 192: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 193: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 194: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 195: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 196: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 197: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 198: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 199: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 200: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 201: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 202: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 203: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 204: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 205: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 206: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 207: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 208: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 209: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 210: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 211: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 212: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 213: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 214: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 215: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 216: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 217: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 218: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 219: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 220: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 221: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 222: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 223: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 224: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 225: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 226: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 227: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 228: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 229: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 230: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 231: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 232: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 233: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 234: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 235: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 236: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 237: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 238: driftdesk.v1.Readiness.Reason
-	(*Recoveries_Recovery)(nil),        // 239: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 240: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 241: google.protobuf.Timestamp
+	(*Site)(nil),                       // 7: driftdesk.v1.Site
+	(*Node)(nil),                       // 8: driftdesk.v1.Node
+	(*Member)(nil),                     // 9: driftdesk.v1.Member
+	(*ListMembersRequest)(nil),         // 10: driftdesk.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),        // 11: driftdesk.v1.ListMembersResponse
+	(*InviteNodeRequest)(nil),          // 12: driftdesk.v1.InviteNodeRequest
+	(*InviteNodeResponse)(nil),         // 13: driftdesk.v1.InviteNodeResponse
+	(*JoinClusterRequest)(nil),         // 14: driftdesk.v1.JoinClusterRequest
+	(*JoinClusterResponse)(nil),        // 15: driftdesk.v1.JoinClusterResponse
+	(*ReaddressNodeRequest)(nil),       // 16: driftdesk.v1.ReaddressNodeRequest
+	(*ReaddressNodeResponse)(nil),      // 17: driftdesk.v1.ReaddressNodeResponse
+	(*ExpelNodeRequest)(nil),           // 18: driftdesk.v1.ExpelNodeRequest
+	(*ExpelNodeResponse)(nil),          // 19: driftdesk.v1.ExpelNodeResponse
+	(*Credential)(nil),                 // 20: driftdesk.v1.Credential
+	(*IssueCredentialRequest)(nil),     // 21: driftdesk.v1.IssueCredentialRequest
+	(*IssueCredentialResponse)(nil),    // 22: driftdesk.v1.IssueCredentialResponse
+	(*ListCredentialsRequest)(nil),     // 23: driftdesk.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),    // 24: driftdesk.v1.ListCredentialsResponse
+	(*RevokeCredentialsRequest)(nil),   // 25: driftdesk.v1.RevokeCredentialsRequest
+	(*RevokeCredentialsResponse)(nil),  // 26: driftdesk.v1.RevokeCredentialsResponse
+	(*Image)(nil),                      // 27: driftdesk.v1.Image
+	(*Desktop)(nil),                    // 28: driftdesk.v1.Desktop
+	(*Deletion)(nil),                   // 29: driftdesk.v1.Deletion
+	(*Erasure)(nil),                    // 30: driftdesk.v1.Erasure
+	(*Pin)(nil),                        // 31: driftdesk.v1.Pin
+	(*Token)(nil),                      // 32: driftdesk.v1.Token
+	(*Stall)(nil),                      // 33: driftdesk.v1.Stall
+	(*Move)(nil),                       // 34: driftdesk.v1.Move
+	(*TimeSpent)(nil),                  // 35: driftdesk.v1.TimeSpent
+	(*Round)(nil),                      // 36: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),         // 37: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),        // 38: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                   // 39: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),          // 40: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),         // 41: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),      // 42: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),     // 43: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),             // 44: driftdesk.v1.DesktopSummary
+	(*ListMovesRequest)(nil),           // 45: driftdesk.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 46: driftdesk.v1.ListMovesResponse
+	(*Traffic)(nil),                    // 47: driftdesk.v1.Traffic
+	(*LinkUse)(nil),                    // 48: driftdesk.v1.LinkUse
+	(*ReportRushRequest)(nil),          // 49: driftdesk.v1.ReportRushRequest
+	(*ReportRushResponse)(nil),         // 50: driftdesk.v1.ReportRushResponse
+	(*MoveFigures)(nil),                // 51: driftdesk.v1.MoveFigures
+	(*Spread)(nil),                     // 52: driftdesk.v1.Spread
+	(*LinkReport)(nil),                 // 53: driftdesk.v1.LinkReport
+	(*MeasureRushRequest)(nil),         // 54: driftdesk.v1.MeasureRushRequest
+	(*MeasureRushResponse)(nil),        // 55: driftdesk.v1.MeasureRushResponse
+	(*SlowRoute)(nil),                  // 56: driftdesk.v1.SlowRoute
+	(*SiteMeasures)(nil),               // 57: driftdesk.v1.SiteMeasures
+	(*DesktopMeasures)(nil),            // 58: driftdesk.v1.DesktopMeasures
+	(*ForecastRushRequest)(nil),        // 59: driftdesk.v1.ForecastRushRequest
+	(*ForecastRushResponse)(nil),       // 60: driftdesk.v1.ForecastRushResponse
+	(*SiteForecast)(nil),               // 61: driftdesk.v1.SiteForecast
+	(*LinkDemand)(nil),                 // 62: driftdesk.v1.LinkDemand
+	(*ListStandbysRequest)(nil),        // 63: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),       // 64: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),             // 65: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                    // 66: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),        // 67: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),       // 68: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                  // 69: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                   // 70: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                       // 71: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),          // 72: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),         // 73: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                  // 74: driftdesk.v1.Checksums
+	(*Event)(nil),                      // 75: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),          // 76: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 77: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),              // 78: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),             // 79: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),         // 80: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),        // 81: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),          // 82: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),         // 83: driftdesk.v1.StackImageResponse
+	(*InspectImageRequest)(nil),        // 84: driftdesk.v1.InspectImageRequest
+	(*InspectImageResponse)(nil),       // 85: driftdesk.v1.InspectImageResponse
+	(*PushImageRequest)(nil),           // 86: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 87: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 88: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 89: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 90: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 91: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 92: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 93: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 94: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 95: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 96: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 97: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 98: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 99: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 100: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 101: driftdesk.v1.CreateDesktopRequest
+	(*CreateDesktopResponse)(nil),      // 102: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 103: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 104: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 105: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 106: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 107: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 108: driftdesk.v1.StartDesktopResponse
+	(*StopDesktopRequest)(nil),         // 109: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 110: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 111: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 112: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 113: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 114: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 115: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 116: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 117: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 118: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 119: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 120: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 121: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 122: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 123: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 124: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 125: driftdesk.v1.Overtaken
+	(*GetRevisionRequest)(nil),         // 126: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 127: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 128: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 129: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 130: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 131: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 132: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 133: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 134: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 135: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 136: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 137: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 138: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 139: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 140: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 141: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 142: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 143: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 144: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 145: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 146: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 147: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 148: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 149: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 150: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 151: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 152: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 153: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 154: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 155: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 156: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 157: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 158: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 159: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 160: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 161: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 162: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 163: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 164: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 165: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 166: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 167: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 168: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 169: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 170: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 171: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 172: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 173: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 174: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 175: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 176: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 177: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 178: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 179: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 180: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 181: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 182: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 183: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 184: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 185: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 186: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 187: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 188: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 189: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 190: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 191: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 192: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 193: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 194: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 195: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 196: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 197: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 198: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 199: driftdesk.v1.Readiness.Reason
+	(*Recoveries_Recovery)(nil),        // 200: driftdesk.v1.Recoveries.Recovery
+	(*timestamppb.Timestamp)(nil),      // 201: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 202: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
-	12,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
-	50,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
-	50,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
-	9,   // 3: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	240, // 4: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	240, // 5: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	241, // 6: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	241, // 7: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	228, // 8: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
-	0,   // 9: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	241, // 10: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
-	13,  // 11: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	240, // 12: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	241, // 13: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
-	2,   // 14: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	241, // 15: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	241, // 16: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	240, // 17: driftdesk.v1.SetProviderRequest.recheck:type_name -> google.protobuf.Duration
-	240, // 18: driftdesk.v1.SetProviderRequest.life:type_name -> google.protobuf.Duration
-	38,  // 19: driftdesk.v1.SignInResponse.desktops:type_name -> driftdesk.v1.Desktop
-	241, // 20: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
-	24,  // 21: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
-	24,  // 22: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	24,  // 23: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
-	1,   // 24: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
-	45,  // 25: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
-	44,  // 26: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
-	43,  // 27: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
-	42,  // 28: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	240, // 29: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	240, // 30: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	138, // 31: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
-	141, // 32: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
-	144, // 33: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	241, // 34: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
-	139, // 35: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
-	40,  // 36: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	241, // 37: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
-	39,  // 38: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
-	10,  // 39: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	241, // 40: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	241, // 41: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	241, // 42: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	241, // 43: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 44: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	241, // 45: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	241, // 46: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	241, // 47: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	240, // 48: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	240, // 49: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
-	3,   // 50: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	241, // 51: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	241, // 52: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	240, // 53: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	240, // 54: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	86,  // 55: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	86,  // 56: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	240, // 57: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	47,  // 58: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	44,  // 59: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	240, // 60: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	46,  // 61: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 62: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	7,   // 63: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	240, // 64: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	240, // 65: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	240, // 66: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	240, // 67: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	8,   // 68: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	50,  // 69: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	50,  // 70: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	45,  // 71: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	229, // 72: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	49,  // 73: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 74: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	55,  // 75: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 76: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	45,  // 77: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	40,  // 78: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	10,  // 79: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	241, // 80: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	241, // 81: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	45,  // 82: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	58,  // 83: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	241, // 84: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	240, // 85: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	59,  // 86: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	59,  // 87: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	240, // 88: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	241, // 89: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	241, // 90: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	241, // 91: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	241, // 92: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	240, // 93: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	62,  // 94: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	64,  // 95: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	45,  // 96: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	241, // 97: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	240, // 98: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	63,  // 99: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	63,  // 100: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	46,  // 101: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	240, // 102: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	240, // 103: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	240, // 104: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	62,  // 105: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	59,  // 106: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	241, // 107: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	240, // 108: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	68,  // 109: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	70,  // 110: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	67,  // 111: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	240, // 112: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	69,  // 113: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	240, // 114: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	241, // 115: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	240, // 116: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	230, // 117: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	240, // 118: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	231, // 119: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	61,  // 120: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	73,  // 121: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	45,  // 122: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	74,  // 123: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	74,  // 124: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	241, // 125: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	78,  // 126: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	77,  // 127: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	241, // 128: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	241, // 129: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	81,  // 130: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	82,  // 131: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	83,  // 132: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	232, // 133: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	233, // 134: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	241, // 135: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	240, // 136: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	240, // 137: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	241, // 138: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	241, // 139: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	87,  // 140: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	8,   // 141: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	234, // 142: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	235, // 143: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	37,  // 144: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	37,  // 145: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	37,  // 146: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	37,  // 147: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	37,  // 148: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	37,  // 149: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	37,  // 150: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 151: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	106, // 152: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	37,  // 153: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	106, // 154: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	37,  // 155: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	38,  // 156: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 157: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	43,  // 158: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	38,  // 159: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 160: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 161: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 162: driftdesk.v1.ListOwnDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	240, // 163: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	38,  // 164: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 165: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	240, // 166: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	40,  // 167: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	41,  // 168: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	38,  // 169: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	41,  // 170: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	38,  // 171: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	41,  // 172: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	240, // 173: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	240, // 174: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	138, // 175: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
-	140, // 176: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	241, // 177: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	241, // 178: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	241, // 179: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	241, // 180: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
-	141, // 181: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
-	141, // 182: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	241, // 183: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	241, // 184: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
-	144, // 185: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
-	138, // 186: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	236, // 187: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	237, // 188: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	241, // 189: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
-	153, // 190: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
-	153, // 191: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
-	38,  // 192: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	153, // 193: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
-	153, // 194: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
-	38,  // 195: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	240, // 196: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
-	45,  // 197: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	45,  // 198: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	45,  // 199: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	240, // 200: driftdesk.v1.SetUplinkRequest.offsite_goal:type_name -> google.protobuf.Duration
-	240, // 201: driftdesk.v1.SetUplinkResponse.offsite_goal:type_name -> google.protobuf.Duration
-	240, // 202: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	240, // 203: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	240, // 204: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	241, // 205: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	182, // 206: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	182, // 207: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	241, // 208: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	38,  // 209: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 210: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	43,  // 211: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	43,  // 212: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	43,  // 213: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	241, // 214: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	240, // 215: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	38,  // 216: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	240, // 217: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	43,  // 218: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	209, // 219: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	212, // 220: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	213, // 221: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	241, // 222: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	213, // 223: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	212, // 224: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	212, // 225: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	38,  // 226: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	239, // 227: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	223, // 228: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	212, // 229: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	223, // 230: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	10,  // 231: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	37,  // 232: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	78,  // 233: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	140, // 234: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	238, // 235: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	212, // 236: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	38,  // 237: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	90,  // 238: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	151, // 239: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	88,  // 240: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	48,  // 241: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	51,  // 242: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	53,  // 243: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	56,  // 244: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	60,  // 245: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	65,  // 246: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	75,  // 247: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	79,  // 248: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	84,  // 249: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	92,  // 250: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	94,  // 251: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	96,  // 252: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	111, // 253: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	98,  // 254: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	100, // 255: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	107, // 256: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	102, // 257: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	104, // 258: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	109, // 259: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	113, // 260: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	115, // 261: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	117, // 262: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	119, // 263: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	125, // 264: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	121, // 265: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	123, // 266: driftdesk.v1.DriftdeskService.ListOwnDesktops:input_type -> driftdesk.v1.ListOwnDesktopsRequest
-	127, // 267: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	129, // 268: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	131, // 269: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	133, // 270: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	135, // 271: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	137, // 272: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	142, // 273: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	145, // 274: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	164, // 275: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	166, // 276: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	154, // 277: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	156, // 278: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	158, // 279: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	160, // 280: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	162, // 281: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	168, // 282: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	170, // 283: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	172, // 284: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	174, // 285: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	176, // 286: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	178, // 287: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	180, // 288: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	183, // 289: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	185, // 290: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	187, // 291: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	189, // 292: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	191, // 293: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	193, // 294: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	195, // 295: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	197, // 296: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	199, // 297: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	201, // 298: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	203, // 299: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	205, // 300: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	207, // 301: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	14,  // 302: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	16,  // 303: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	18,  // 304: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	20,  // 305: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	22,  // 306: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	31,  // 307: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	33,  // 308: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	35,  // 309: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	25,  // 310: driftdesk.v1.DriftdeskService.GetCapabilities:input_type -> driftdesk.v1.GetCapabilitiesRequest
-	27,  // 311: driftdesk.v1.DriftdeskService.SetProvider:input_type -> driftdesk.v1.SetProviderRequest
-	29,  // 312: driftdesk.v1.DriftdeskService.SignIn:input_type -> driftdesk.v1.SignInRequest
-	210, // 313: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	224, // 314: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	214, // 315: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	221, // 316: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	216, // 317: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	218, // 318: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	226, // 319: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	71,  // 320: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	91,  // 321: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	152, // 322: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	89,  // 323: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	49,  // 324: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	52,  // 325: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	54,  // 326: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	57,  // 327: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	61,  // 328: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	66,  // 329: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	76,  // 330: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	80,  // 331: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	85,  // 332: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	93,  // 333: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	95,  // 334: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	97,  // 335: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	112, // 336: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	99,  // 337: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	101, // 338: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	108, // 339: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	103, // 340: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	105, // 341: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	110, // 342: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	114, // 343: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	116, // 344: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	118, // 345: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	120, // 346: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	126, // 347: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	122, // 348: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	124, // 349: driftdesk.v1.DriftdeskService.ListOwnDesktops:output_type -> driftdesk.v1.ListOwnDesktopsResponse
-	128, // 350: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	130, // 351: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	132, // 352: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	134, // 353: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	136, // 354: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	147, // 355: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	143, // 356: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	146, // 357: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	165, // 358: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	167, // 359: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	155, // 360: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	157, // 361: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	159, // 362: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	161, // 363: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	163, // 364: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	169, // 365: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	171, // 366: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	173, // 367: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	175, // 368: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	177, // 369: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	179, // 370: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	181, // 371: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	184, // 372: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	186, // 373: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	188, // 374: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	190, // 375: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	192, // 376: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	194, // 377: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	196, // 378: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	198, // 379: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	200, // 380: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	202, // 381: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	204, // 382: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	206, // 383: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	208, // 384: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	15,  // 385: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	17,  // 386: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	19,  // 387: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	21,  // 388: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	23,  // 389: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	32,  // 390: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	34,  // 391: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	36,  // 392: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	26,  // 393: driftdesk.v1.DriftdeskService.GetCapabilities:output_type -> driftdesk.v1.GetCapabilitiesResponse
-	28,  // 394: driftdesk.v1.DriftdeskService.SetProvider:output_type -> driftdesk.v1.SetProviderResponse
-	30,  // 395: driftdesk.v1.DriftdeskService.SignIn:output_type -> driftdesk.v1.SignInResponse
-	211, // 396: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	225, // 397: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	215, // 398: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	222, // 399: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	217, // 400: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	219, // 401: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	227, // 402: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	72,  // 403: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	321, // [321:404] is the sub-list for method output_type
-	238, // [238:321] is the sub-list for method input_type
-	238, // [238:238] is the sub-list for extension type_name
-	238, // [238:238] is the sub-list for extension extendee
-	0,   // [0:238] is the sub-list for field type_name
+	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
+	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
+	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
+	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
+	201, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
+	202, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	201, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
+	201, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	201, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	201, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
+	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
+	1,   // 15: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
+	34,  // 16: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
+	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
+	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
+	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
+	202, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	202, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
+	201, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	201, // 24: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	201, // 25: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	201, // 26: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	201, // 27: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 28: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	201, // 29: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	201, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	201, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	202, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	202, // 33: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 34: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	201, // 35: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	201, // 36: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	202, // 37: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	202, // 38: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	74,  // 39: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	74,  // 40: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	202, // 41: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	36,  // 42: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	33,  // 43: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	202, // 44: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	35,  // 45: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 46: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	202, // 47: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	202, // 48: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	202, // 49: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	202, // 50: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	7,   // 51: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	39,  // 52: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	39,  // 53: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	34,  // 54: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	190, // 55: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	38,  // 56: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 57: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	44,  // 58: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 59: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	34,  // 60: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	29,  // 61: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	201, // 62: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 63: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	34,  // 64: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	47,  // 65: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	201, // 66: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	202, // 67: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	48,  // 68: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	48,  // 69: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	202, // 70: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	201, // 71: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 72: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	201, // 73: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	201, // 74: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	202, // 75: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	51,  // 76: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	53,  // 77: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	34,  // 78: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	201, // 79: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	202, // 80: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	52,  // 81: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	52,  // 82: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	35,  // 83: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	202, // 84: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	202, // 85: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	202, // 86: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	51,  // 87: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	48,  // 88: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	201, // 89: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	202, // 90: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	57,  // 91: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	58,  // 92: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	56,  // 93: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	202, // 94: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	191, // 95: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	202, // 96: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	192, // 97: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	50,  // 98: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	61,  // 99: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	34,  // 100: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	62,  // 101: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	62,  // 102: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	201, // 103: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	66,  // 104: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	65,  // 105: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	201, // 106: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	201, // 107: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	69,  // 108: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	70,  // 109: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	71,  // 110: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	193, // 111: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	194, // 112: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	201, // 113: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	202, // 114: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	202, // 115: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	201, // 116: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	201, // 117: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	75,  // 118: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 119: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	195, // 120: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	196, // 121: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 122: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 123: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 124: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 125: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 126: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 127: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	27,  // 128: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 129: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	94,  // 130: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 131: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	94,  // 132: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 133: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 134: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 135: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	32,  // 136: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	28,  // 137: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 138: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 139: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 140: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 141: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	202, // 142: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	29,  // 143: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	30,  // 144: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 145: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	30,  // 146: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 147: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	30,  // 148: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	202, // 149: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	202, // 150: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	197, // 151: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	198, // 152: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	34,  // 153: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 154: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	34,  // 155: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	202, // 156: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	202, // 157: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	202, // 158: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	201, // 159: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	146, // 160: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	146, // 161: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	201, // 162: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 163: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 164: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	32,  // 165: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	32,  // 166: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	32,  // 167: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	201, // 168: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	202, // 169: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 170: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	202, // 171: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	32,  // 172: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	171, // 173: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	174, // 174: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	175, // 175: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	201, // 176: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	175, // 177: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	174, // 178: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	174, // 179: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 180: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	200, // 181: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	185, // 182: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	174, // 183: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	185, // 184: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	27,  // 185: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	66,  // 186: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	199, // 187: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	174, // 188: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 189: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	78,  // 190: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	126, // 191: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	76,  // 192: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 193: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 194: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 195: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 196: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 197: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 198: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	63,  // 199: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	67,  // 200: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	72,  // 201: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	80,  // 202: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	82,  // 203: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	84,  // 204: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 205: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 206: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 207: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 208: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 209: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 210: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 211: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 212: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 213: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	105, // 214: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	107, // 215: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	109, // 216: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	111, // 217: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	113, // 218: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	115, // 219: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	117, // 220: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	119, // 221: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	121, // 222: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	128, // 223: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	130, // 224: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	132, // 225: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	134, // 226: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	136, // 227: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	138, // 228: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	140, // 229: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	142, // 230: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	144, // 231: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	147, // 232: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	149, // 233: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	151, // 234: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	153, // 235: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	155, // 236: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	157, // 237: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	159, // 238: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	161, // 239: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	163, // 240: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	165, // 241: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	167, // 242: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	169, // 243: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 244: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 245: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 246: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 247: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 248: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 249: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 250: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 251: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	172, // 252: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	186, // 253: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	176, // 254: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	183, // 255: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	178, // 256: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	180, // 257: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	188, // 258: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	59,  // 259: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 260: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	127, // 261: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 262: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 263: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 264: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 265: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 266: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 267: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 268: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 269: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 270: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 271: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 272: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 273: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 274: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 275: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 276: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 277: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 278: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 279: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 280: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 281: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	102, // 282: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 283: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	106, // 284: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	108, // 285: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	110, // 286: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	112, // 287: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	114, // 288: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	116, // 289: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	118, // 290: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	120, // 291: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	122, // 292: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	129, // 293: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	131, // 294: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	133, // 295: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	135, // 296: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	137, // 297: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	139, // 298: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	141, // 299: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	143, // 300: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	145, // 301: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	148, // 302: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	150, // 303: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	152, // 304: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	154, // 305: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	156, // 306: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	158, // 307: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	160, // 308: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	162, // 309: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	164, // 310: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	166, // 311: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	168, // 312: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	170, // 313: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 314: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 315: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 316: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 317: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 318: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 319: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 320: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 321: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	173, // 322: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	187, // 323: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	177, // 324: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	184, // 325: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	179, // 326: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	181, // 327: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	189, // 328: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	60,  // 329: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	260, // [260:330] is the sub-list for method output_type
+	190, // [190:260] is the sub-list for method input_type
+	190, // [190:190] is the sub-list for extension type_name
+	190, // [190:190] is the sub-list for extension extendee
+	0,   // [0:190] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -18848,14 +15531,14 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 	if File_driftdesk_v1_driftdesk_proto != nil {
 		return
 	}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[44].OneofWrappers = []any{}
 	file_driftdesk_v1_driftdesk_proto_msgTypes[54].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[65].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[84].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[73].OneofWrappers = []any{
 		(*ImportImageRequest_Header_)(nil),
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[143].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[119].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -18863,16 +15546,15 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[168].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[170].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[171].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[133].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[135].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   232,
+			NumEnums:      7,
+			NumMessages:   194,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -13,7 +13,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,7 +38,6 @@ type Client struct {
 	patience  time.Duration
 	onSilence func(error) bool  // may be nil
 	via       map[string]string // for the client files that it makes
-	takesKeys atomic.Bool       // the cluster has said so
 }
 
 type options struct {
@@ -67,7 +65,7 @@ func New(c config.Client, opts ...Option) *Client {
 		opt(&o)
 	}
 	made := newClient(route{NewTransport(c.Authority, o.dialer).shunRemoved(c.API), c.Token, c.API}, o.patience)
-	made.via, made.onSilence, made.route.transport.identity = c.Via, o.onSilence, c.Identity
+	made.via, made.onSilence = c.Via, o.onSilence
 	return made
 }
 
@@ -87,7 +85,8 @@ func newClient(r route, patience time.Duration) *Client {
 	c := &Client{route: r, patience: patience}
 	c.DriftdeskServiceClient = apiv1.NewDriftdeskServiceClient(r, "https://driftdesk",
 		connect.WithReadMaxBytes(maxResponse),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}, subjects{}),
+		connect.WithAcceptCompression("gzip", nil, nil), // or a disk's every reply would go through it
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}),
 	)
 	return c
 }
@@ -99,14 +98,10 @@ func (c *Client) through(r route) *Client {
 	return other
 }
 
-// RoundTrip sends any request to a node, once, in the name of the Client's token. A call must be in JSON. The request's own host is ignored.
+// RoundTrip sends any request to a node, once, with the Client's token. The request's own host is ignored.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.WithContext(request.Context())
 	request.Body = cmp.Or[io.ReadCloser](request.Body, http.NoBody)
-	request, err := withSubject(request)
-	if err != nil {
-		return nil, err
-	}
 	response, err := c.route.Do(request)
 	if err == nil && request.URL.Path == apiv1.DriftdeskServiceWatchSitesProcedure {
 		c.leaveIfUnready(response)
@@ -128,17 +123,9 @@ func Refused(err error) bool {
 	}
 }
 
-// Recoverable reports whether a desktop was not found because it is lost, so that an operator may yet bring it back.
-func Recoverable(err error) bool {
-	_, ok := detail[*apiv1.LostDesktop](err)
-	return ok
-}
-
 // Message returns an error's text without its code.
 func Message(err error) string {
-	if e, ok := errors.AsType[*connect.Error](err); ok && e.Code() == connect.CodeUnimplemented && strings.HasPrefix(e.Message(), "404 ") {
-		return "a node that this needs does not know the call: upgrade it to this release"
-	} else if ok {
+	if e, ok := errors.AsType[*connect.Error](err); ok {
 		return e.Message()
 	}
 	return err.Error()

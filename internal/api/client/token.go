@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -22,14 +21,7 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, so that every site need not be asked for them.
 func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, desktops []string) (config.Client, *apiv1.IssueTokenResponse, error) {
-	keys, err := c.TakesKeys(ctx)
-	if err != nil {
-		return config.Client{}, nil, err
-	}
 	token, id := pki.NewUserToken(time.Now().Add(life))
-	if !keys {
-		token, id = pki.NewBearerToken(id.Expires())
-	}
 	var plan, answer *apiv1.IssueTokenResponse
 	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
 		var err error
@@ -47,20 +39,7 @@ func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duratio
 	if plan != nil && answer != nil {
 		answer.Token.Desktops, answer.UnreachableSites = desktops, plan.GetUnreachableSites()
 	}
-	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Link: config.Link(answer.GetPage(), token), Via: c.via}, answer, nil
-}
-
-// TakesKeys reports whether new tokens can be keys. They cannot while a node speaks protocol version 3.
-func (c *Client) TakesKeys(ctx context.Context) (bool, error) {
-	if c.takesKeys.Load() {
-		return true, nil
-	}
-	answer, err := c.GetCapabilities(ctx, new(apiv1.GetCapabilitiesRequest))
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
-		return false, err
-	}
-	c.takesKeys.Store(answer.GetSignedCalls())
-	return answer.GetSignedCalls(), nil
+	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer, nil
 }
 
 // RetryAfter returns how long a user who has asked for too much must wait, or zero for any other error.
@@ -71,24 +50,11 @@ func RetryAfter(err error) time.Duration {
 
 // NewCredential issues an operator's token, and returns the settings that the operator needs. They hold its only copy.
 func (c *Client) NewCredential(ctx context.Context, operator string, role pki.Role, life time.Duration) (config.Client, *apiv1.Credential, error) {
-	keys, err := c.TakesKeys(ctx)
+	answer, err := c.IssueCredential(ctx, &apiv1.IssueCredentialRequest{
+		Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life)), Secret: rand.Text(),
+	})
 	if err != nil {
 		return config.Client{}, nil, err
 	}
-	key := pki.NewKey()
-	q := &apiv1.IssueCredentialRequest{Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life))}
-	if public := key.Public(); keys {
-		q.PublicKey = public[:]
-	} else {
-		q.Secret = rand.Text()
-	}
-	answer, err := c.IssueCredential(ctx, q)
-	if err != nil {
-		return config.Client{}, nil, err
-	}
-	token := answer.GetToken()
-	if keys {
-		token = key.OperatorToken(token)
-	}
-	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer.GetCredential(), nil
+	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: answer.GetToken(), Via: c.via}, answer.GetCredential(), nil
 }

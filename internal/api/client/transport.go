@@ -17,7 +17,6 @@ import (
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/cork"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
@@ -53,7 +52,6 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
-	identity  func() string                // config.Client's; nil in a node
 	removals  *removals                    // nil in a node, which has the roster
 	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
 	scouts    sync.Map                     // by address, a channel that is closed when some call has a connection to it, or has failed
@@ -90,12 +88,6 @@ func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
 	return t
 }
 
-// As makes a new Transport a node's, from which other nodes take the calls that were signed for it.
-func (t *Transport) As(node *pki.Identity) *Transport {
-	node.Introduce(t.tls)
-	return t
-}
-
 // Close ends the connections that no call is using.
 func (t *Transport) Close() {
 	t.http.CloseIdleConnections()
@@ -128,7 +120,6 @@ func (t *Transport) only(node cluster.Node) *Transport {
 	narrow, ok := t.narrowed.Load(node)
 	if !ok {
 		made := NewTransport(t.authority, t.dialer)
-		made.tls = t.tls.Clone()
 		made.tls.VerifyConnection = func(state tls.ConnectionState) error {
 			if found := pki.Peer(state); found != node {
 				return fmt.Errorf("the node there is %s, and not %s", found, node)
@@ -218,11 +209,6 @@ func unreachable(errs []error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node can be reached (%d tried): %s", len(errs), errs[i].Error()))
 }
 
-// longLists are the only answers that are compressed. They come to megabytes of the same few words, and a disk's blocks would only be slowed.
-var longLists = []string{
-	apiv1.DriftdeskServiceListDesktopsProcedure, apiv1.DriftdeskServiceSearchDesktopsProcedure, apiv1.DriftdeskServiceListMovesProcedure,
-}
-
 // A route sends one token's requests to the first of its addresses that takes a connection.
 type route struct {
 	transport *Transport
@@ -237,23 +223,11 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 	for left := r.transport.ranked(r.addresses); len(left) > 0; {
 		address := left[0]
 		body := &heldBody{ReadCloser: request.Body}
-		attempt := request.Clone(ctx)
-		if !slices.Contains(longLists, attempt.URL.Path) {
-			attempt.Header.Del("Accept-Encoding")
-			attempt.Header.Del("Connect-Accept-Encoding")
-		}
-		sign, err := r.authorize(attempt)
-		if err != nil {
-			request.Body.Close()
-			return nil, err
-		}
-		attempt = attempt.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-			sign(got.Conn)
-			body.connected.Store(true)
-		}}))
-		if attempt.URL.Host, attempt.Host = address, address; request.Body != http.NoBody { // which, wrapped, would have an unknown length
-			attempt.Body = body
-		}
+		attempt := request.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotConn: func(httptrace.GotConnInfo) { body.connected.Store(true) },
+		}))
+		attempt.URL.Host, attempt.Host, attempt.Body = address, address, body
+		attempt.Header.Set("Authorization", "Bearer "+r.token)
 		removals := r.transport.removals
 		if removals != nil {
 			removals.ask(attempt.Header)

@@ -46,9 +46,7 @@ func Report(moves []*apiv1.Move, traffic map[string][]*apiv1.Traffic, until time
 		default:
 			continue
 		}
-		if m.GetKind() != apiv1.MoveKind_MOVE_KIND_FOUND {
-			report.Slowest = append(report.Slowest, m)
-		}
+		report.Slowest = append(report.Slowest, m)
 	}
 	slices.SortFunc(report.Slowest, Slower)
 	report.Slowest = report.Slowest[:min(len(report.Slowest), slowestShown)]

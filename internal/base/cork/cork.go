@@ -7,8 +7,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/driftdesk/driftdesk/internal/base/idle"
 )
 
 const (
@@ -22,10 +20,9 @@ const (
 	longestHold = time.Millisecond
 )
 
-var buffers idle.Pool[bufio.Writer]
+var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, mostHeld) }}
 
-// A Conn is what Wrap returns.
-type Conn struct {
+type conn struct {
 	net.Conn
 
 	mu    sync.Mutex    // guards the rest
@@ -35,18 +32,16 @@ type Conn struct {
 
 // Wrap returns a connection to put beneath TLS. It holds full records until a shorter one follows, as
 // one does when TLS closes. So a failure may be reported by a later Write than the one that it hit.
-func Wrap(c net.Conn) *Conn { return &Conn{Conn: c} }
+func Wrap(c net.Conn) net.Conn { return &conn{Conn: c} }
 
-func (c *Conn) Write(p []byte) (int, error) {
+func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held == nil {
 		if len(p) <= fullRecord {
 			return c.Conn.Write(p)
 		}
-		if c.held, c.timer = buffers.Get(), time.AfterFunc(longestHold, c.expire); c.held == nil {
-			c.held = bufio.NewWriterSize(nil, mostHeld)
-		}
+		c.held, c.timer = buffers.Get().(*bufio.Writer), time.AfterFunc(longestHold, c.expire)
 		c.held.Reset(c.Conn)
 	}
 	n, err := c.held.Write(p)
@@ -56,23 +51,15 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// Flush sends what is held now.
-func (c *Conn) Flush() error {
+func (c *conn) expire() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held == nil {
-		return nil
-	}
-	return c.release()
-}
-
-func (c *Conn) expire() {
-	if c.Flush() != nil {
+	if c.held != nil && c.release() != nil {
 		c.Close() // there may be no later Write to tell
 	}
 }
 
-func (c *Conn) release() error {
+func (c *conn) release() error {
 	c.timer.Stop()
 	if err := c.held.Flush(); err != nil {
 		return err

@@ -13,14 +13,11 @@ import (
 type Places struct {
 	room     *semaphore.Weighted
 	patience time.Duration
-
-	// keeps, unless it is nil, may give such work the same time again.
-	keeps func(held time.Duration) bool
 }
 
 // NewPlaces returns so many places, all free.
 func NewPlaces(count int64, patience time.Duration) *Places {
-	return &Places{room: semaphore.NewWeighted(count), patience: patience}
+	return &Places{semaphore.NewWeighted(count), patience}
 }
 
 // Take waits for some of the places. It fails only if ctx ends.
@@ -29,20 +26,7 @@ func (p *Places) Take(ctx context.Context, count int64) (leave func(), _ error) 
 		return nil, err
 	}
 	release := sync.OnceFunc(func() { p.room.Release(count) })
-	var mu sync.Mutex // guards overdue
-	mu.Lock()
-	defer mu.Unlock()
-	var overdue *time.Timer
-	taken := time.Now()
-	overdue = time.AfterFunc(p.patience, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if p.keeps != nil && p.keeps(time.Since(taken)) {
-			overdue.Reset(p.patience)
-		} else {
-			release()
-		}
-	})
+	overdue := time.AfterFunc(p.patience, release)
 	return func() {
 		overdue.Stop()
 		release()

@@ -10,7 +10,6 @@ type Bound struct {
 
 	mu     sync.Mutex
 	shares map[string]*share // of the keys that have calls
-	spare  *share            // the last that ran out of them, or nil
 }
 
 type share struct {
@@ -28,9 +27,7 @@ func (b *Bound) Enter(key string) (leave func()) {
 	b.mu.Lock()
 	s := b.shares[key]
 	if s == nil {
-		if s, b.spare = b.spare, nil; s == nil {
-			s = &share{places: make(chan struct{}, b.each)}
-		}
+		s = &share{places: make(chan struct{}, b.each)}
 		b.shares[key] = s
 	}
 	s.calls++
@@ -44,7 +41,6 @@ func (b *Bound) Enter(key string) (leave func()) {
 		defer b.mu.Unlock()
 		if s.calls--; s.calls == 0 {
 			delete(b.shares, key)
-			b.spare = s
 		}
 	}
 }

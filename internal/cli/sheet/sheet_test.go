@@ -116,12 +116,3 @@ func FuzzRead(f *testing.F) {
 		require.Equal(t, read(t, text), read(t, again))
 	})
 }
-
-func TestACellHasAnyNumberOfSSHKeys(t *testing.T) {
-	key := "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAI" + strings.Repeat("A", 43)
-	rows, err := Read(strings.NewReader("name,SSH key\r\na,\""+key+" one\r\n"+key+" two\"\r\nb,\r\n"), Options{Required: []Column{Name}})
-	require.NoError(t, err)
-	require.Equal(t, []string{key + " one\n" + key + " two", ""}, []string{rows[0].SSHKeys, rows[1].SSHKeys})
-	_, err = Read(strings.NewReader("name,public key\na,"+key[:40]), Options{Required: []Column{Name}})
-	require.ErrorContains(t, err, "line 2: column ssh key")
-}

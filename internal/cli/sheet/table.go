@@ -40,13 +40,13 @@ type table struct {
 }
 
 // readTable takes the separator under which the header has the most known headings.
-func readTable(r io.Reader, required []Column, knows func(heading string) bool) (*table, error) {
+func readTable(r io.Reader, required []Column) (*table, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())), maxBytes+1))
 	switch {
 	case err != nil:
 		return nil, err
 	case len(text) > maxBytes:
-		return nil, fmt.Errorf("a list of desktops or bookings is at most %s", config.Size(maxBytes))
+		return nil, fmt.Errorf("a list of desktops is at most %s", config.Size(maxBytes))
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, errors.New("this is not text: save the sheet as CSV in UTF-8")
 	}
@@ -56,7 +56,7 @@ func readTable(r io.Reader, required []Column, knows func(heading string) bool) 
 	for _, separator := range ",;\t|" {
 		reader := csv.NewReader(strings.NewReader(lines))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		if header, known := findHeader(reader, len(required), knows); known > most {
+		if header, known := findHeader(reader, len(required)); known > most {
 			t.header, rest, most = header, reader, known
 		}
 	}
@@ -77,7 +77,7 @@ func readTable(r io.Reader, required []Column, knows func(heading string) bool) 
 
 // findHeader reads past any title, and returns the header with how many of its headings are known, which is 0 if there is none.
 // A row of three cells or more is never taken for a title, since it may be a desktop.
-func findHeader(reader *csv.Reader, required int, knows func(string) bool) (header record, known int) {
+func findHeader(reader *csv.Reader, required int) (header record, known int) {
 	reader.LazyQuotes = true
 	defer func() { reader.LazyQuotes = false }()
 	for {
@@ -88,7 +88,7 @@ func findHeader(reader *csv.Reader, required int, knows func(string) bool) (head
 		filled := slices.DeleteFunc(slices.Clone(header.cells), func(cell string) bool { return cell == "" })
 		known := 0
 		for _, cell := range filled {
-			if knows(cell) {
+			if column, _ := recognize(cell); column != "" {
 				known++
 			}
 		}
@@ -125,14 +125,4 @@ func (t *table) column(i int) (cells []string) {
 		}
 	}
 	return cells
-}
-
-// errIfStray refuses a record that has a cell under no heading.
-func (t *table) errIfStray(r record) error {
-	for i, cell := range r.cells {
-		if cell != "" && t.header.cell(i) == "" {
-			return Row{Line: r.line}.Errorf("%.80q is in column %d, which has no heading", cell, i+1)
-		}
-	}
-	return nil
 }

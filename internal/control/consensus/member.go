@@ -404,14 +404,14 @@ func (m *Member) discountAbsence(now clock.Time) {
 }
 
 func (m *Member) tick() {
-	m.ticker.In(loop.UntilPoll(m.cfg.Loop, tick))
+	m.ticker.In(tick)
 	now := m.cfg.Loop.Now()
 	m.discountAbsence(now)
 	m.takeCensus(now)
 	if m.raft == nil {
 		return
 	}
-	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal-tick/10 { // a tick may come that much early
+	if overdue := m.leased.Sub(now) < Lease-2*Renewal; overdue || now.Sub(m.asked) >= Renewal {
 		m.Renew()
 	}
 	switch {

@@ -15,13 +15,6 @@ import (
 
 const maxRoll = 128 // sightings in one message
 
-// While more sites than this are awaited, each is asked less often, so that a node's repeats have a bound.
-const fewSites = 8
-
-// answersWithin is how long a review waits for every site, before the witnesses' word will do.
-// The others may know of a revocation that no witness had heard of.
-const answersWithin = 2 * time.Second
-
 // The messages of a name sync (N2). Any node answers for its site, with a roll once its ledger has the same View.
 // Both name the sites that their sender has lost, since a site that is new, or was cut off, has not been told of them (N3).
 type (
@@ -43,8 +36,6 @@ type (
 		ListNames
 		Roll        []ledger.Sighting
 		Revocations []ledger.Revocation `cbor:",omitempty"`
-		Kept        ledger.Serial       `cbor:",omitzero"`  // as in ledger.Enrol
-		Granting    bool                `cbor:",omitempty"` // likewise
 	}
 )
 
@@ -64,7 +55,6 @@ type rollCall struct {
 	after     string        // all up to this name is in the ledger
 	recall    access.Recall // likewise for revocations
 	proposing bool
-	partial   bool // the site was not granting when it read some part
 	busy      bool // a desktop in an earlier part was in a cutover, so the roll must be read again
 }
 
@@ -87,11 +77,8 @@ func (m *nameSync) repeat() {
 		for _, site := range m.node.State().Directory.Awaited {
 			m.ask(site)
 		}
-		if m.node.Now().Sub(m.began) >= answersWithin && m.node.State().Corroborated() {
-			port.ProposeOnce(m.node, ledger.Corroborate{}, nil)
-		}
 	}
-	m.alarm.In(max(port.BackOff(m.node.Now().Sub(m.began)), port.Repeat*time.Duration(len(m.node.State().Directory.Awaited))/fewSites))
+	m.alarm.In(port.BackOff(m.node.Now().Sub(m.began)))
 }
 
 func (m *nameSync) ask(site cluster.Site) {
@@ -112,7 +99,6 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
 		answer.Revocations = m.revocations.Answer(q.Recall)
-		answer.Kept, answer.Granting = m.node.State().Witnessing.Kept[from.Site()], m.node.State().Granting()
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
@@ -137,18 +123,16 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 		return
 	}
 	if !msg.Recall.Asks || msg.Recall.Is(call.recall) {
-		m.enrol(site, call, msg)
+		m.enrol(site, call, msg.Roll, msg.Revocations)
 	}
 }
 
 // enrol records a part of a site's roll and revocations, and asks for the next.
-func (m *nameSync) enrol(site cluster.Site, call *rollCall, msg NameList) {
-	roll, revocations := msg.Roll, msg.Revocations
-	call.partial = call.partial || !msg.Granting
+func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting, revocations []ledger.Revocation) {
 	m.revocations.Recalled(revocations)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
-	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round, Kept: msg.Kept, Granting: !call.partial}
+	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
 	if c.Review != 0 {
 		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
 	}

@@ -44,9 +44,6 @@ type Token struct {
 	IssuedBy string
 	Revoked  bool `cbor:",omitempty"`
 
-	// Confirmed is when the provider last vouched for a sign-in, and zero for any other token.
-	Confirmed time.Time `cbor:",omitzero"`
-
 	// After lists sweeps that its site had heard of when it was issued, and which so spare it. The slice is never changed.
 	After []uint64 `cbor:",omitempty"`
 }
@@ -66,7 +63,7 @@ const (
 
 // Standing looks a token up.
 func (a *Access) Standing(id pki.TokenID) Standing {
-	switch i := a.index(id); {
+	switch i := slices.IndexFunc(a.Tokens, func(t Token) bool { return t.ID == id }); {
 	case i < 0:
 		return Stranger
 	case a.Tokens[i].Revoked:
@@ -142,9 +139,6 @@ func (c SetUser) apply(t *txn) error {
 }
 
 func (t *txn) changeUser(d *Desktop, user string) {
-	if d.User != "" {
-		d.Uses, d.Bookings, d.Seat, d.Awaits = nil, nil, Seat{}, false
-	}
 	d.Access = Access{User: user, Pin: d.Pin}
 	d.endUsersMove(t.now, "the desktop was taken from its user")
 }
@@ -191,7 +185,7 @@ func (s *State) TokensOf(user string, now time.Time, record ...Token) []Token {
 	var all Access
 	add := func(tokens []Token) {
 		for _, token := range tokens {
-			if token.Live(now) && !token.SignedIn() && all.Standing(token.ID) == Stranger {
+			if token.Live(now) && all.Standing(token.ID) == Stranger {
 				all.Tokens = append(all.Tokens, token)
 			}
 		}
@@ -243,9 +237,6 @@ func (a *Access) list(token Token, now time.Time) bool {
 	}
 	if len(a.Tokens) >= MaxTokens {
 		i := slices.IndexFunc(a.Tokens, func(t Token) bool { return !t.Live(now) })
-		if i < 0 {
-			i = a.stalestSignIn()
-		}
 		if i < 0 {
 			return false
 		}

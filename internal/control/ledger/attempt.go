@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -26,7 +25,7 @@ type Open struct {
 func (c Open) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		m := d.Pending()
-		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID || d.Unwitnessed != 0 || d.RollingBack() {
+		if !d.HostedBy(t.by) || d.Epoch != c.Epoch || !d.Started || m == nil || m.ID != c.MoveID {
 			return ErrStale
 		}
 		if err := t.Pause.Err(t.Site); err != nil {
@@ -85,7 +84,8 @@ func (c Accept) apply(t *txn) error {
 		}
 		if t.Version < Version4 {
 			a.History.Booted, a.History.Undeleted = 0, false
-			a.History.withoutAgenda()
+		}
+		if t.Version < Version4 {
 			a.History.Lineage, a.History.Stalls = nil, slices.Clone(a.History.Stalls)
 			for i := range a.History.Stalls {
 				a.History.Stalls[i].Slack = 0
@@ -200,9 +200,6 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		}
 		d.Replicas, d.History, d.UserUnproven = a.Replicas, a.History.clone(), 0
 		d.Hints = slices.DeleteFunc(d.Hints, func(h Hint) bool { return h.Site == t.Site })
-		if d.Came, d.Awaits = (time.Time{}), d.GoingAhead(); d.Awaits {
-			d.Came = t.now
-		}
 		d.spread(from)
 		d.dropTwin(t.Site)
 		t.Revoked.enforce(&d.Access)
@@ -212,7 +209,6 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
 	if a.From.Node.Site() != t.Site {
 		t.land(d)
-		t.coverByOrigin(d, a.From.Node.Site())
 	}
 	d.Host, d.Revoked, d.Shunned = a.Replicas[0], a.Revoked, nil
 	d.Floor, d.Stopped, d.Started, d.Overlap = a.Floor, a.Stopped, true, 0
@@ -220,7 +216,6 @@ func (t *txn) arrive(d *Desktop, a *Attempt) {
 		d.Outage = Stall{}
 	}
 	d.end(t.now, Arrived, "")
-	d.Awaits = d.Awaits && d.lastSeen() != t.Site
 	t.questionArrival(d, a)
 }
 

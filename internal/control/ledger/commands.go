@@ -21,11 +21,5 @@ var commands = wire.NewUnion(map[byte]any{
 	160: SetAside{}, 161: EraseAside{}, 162: Outdated{}, 163: Vouch{}, 164: Disown{}, 167: NoteTwin{}, 168: SettleTwin{},
 	170: Trace{}, 171: Outrank{},
 	180: OweMismatch{}, 181: MismatchDelivered{}, 182: LearnUsers{}, 183: UsersDelivered{}, 184: RetellUsers{},
-	195: SetDetours{}, 225: StartRebalance{}, 226: Rebalance{},
-	251: Witness{}, 252: Witnessed{}, 253: Corroborate{}, 254: Dismiss{}, 255: Lend{},
-	230: Book{}, 231: NoteUse{}, 232: MoveAhead{}, 233: ExpectReboot{},
-	210: NoteOffsite{}, 211: Uncover{}, 212: PurgeMemory{}, 213: SpreadDisk{},
-	200: RollBack{}, 201: AdvanceRollback{}, 202: NoteShortage{},
-	244: SignIn{},
-	250: PowerCycle{},
+	195: SetDetours{},
 })

@@ -68,7 +68,7 @@ func (d *Desktop) ErrIfDeleted() error {
 		d.Name, ErrDeleted, d.Deletion.Until.UTC().Format(time.RFC3339))
 }
 
-// Trash stops a desktop, ends its tokens, gives up its standbys, and keeps its disk and its off-site copy for a time.
+// Trash stops a desktop, ends its tokens, gives up its standbys, and keeps its disk for a time.
 // For one that is deleted already, it only counts that time afresh, and only if Renew is set.
 type Trash struct {
 	Name  string
@@ -89,7 +89,7 @@ func (c Trash) apply(t *txn) error {
 			return nil
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
-		d.Unasked, d.Rollback.Start = nil, false
+		d.Unasked = nil
 		if m := d.Pending(); m != nil && m.Drain == 0 {
 			d.end(t.now, Cancelled, reasonDeleted)
 		}

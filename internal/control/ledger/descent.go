@@ -100,16 +100,12 @@ func (t *txn) root(d *Desktop) {
 	if len(d.Lineage) == 0 {
 		t.fork(d, startOf(d.Epoch))
 	}
-	if t.Version >= Version4 && d.Offsite.At.IsZero() {
-		d.Offsite.At = t.now
-	}
 }
 
 // land follows a desktop's coming to the site, in its present epoch.
 func (t *txn) land(d *Desktop) {
 	if t.root(d); t.Version >= Version4 {
-		d.Landed, d.Traced, d.DiskOnly, d.Offsite = d.Epoch, 0, false, Offsite{At: t.now}
-		d.Rollback = Rollback{}
+		d.Landed, d.Traced = d.Epoch, 0
 	}
 }
 

@@ -216,7 +216,6 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 			results = append(results, c.(Command).apply(t))
 		}
 	}
-	t.issueSerial()
 	slices.Sort(t.changed)
 	return slices.Compact(t.changed), results, s.followable()
 }
@@ -228,7 +227,6 @@ func (l *Ledger) advance(changed []string, results []error) {
 		answered, l.queue, l.entry = l.queue[:l.inFlight], l.queue[l.inFlight:], nil
 		l.alarm.In(0)
 	}
-	defer clear(answered) // or the queue's array would keep all that they refer to
 	l.cfg.Changed(changed)
 	for i, p := range answered {
 		switch {

@@ -139,7 +139,7 @@ type SetPower struct {
 
 func (c SetPower) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
-		d.PoweredOff, d.Rollback.Start = false, false
+		d.PoweredOff = false
 		return t.power(d, c.On)
 	})
 }
@@ -183,7 +183,7 @@ func (c Start) apply(t *txn) error {
 		}
 		d.Started, d.Overlap, d.Floor, d.Outage = true, 0, c.Floor, Stall{}
 		if t.root(d); t.Version >= Version4 {
-			d.Booted, d.BootedAt = d.Epoch, t.now
+			d.Booted = d.Epoch
 		}
 		return nil
 	})

@@ -45,7 +45,6 @@ const (
 	aspectMove
 	aspectHardware
 	aspectTokens // marked by a revocation of all its user's tokens
-	aspectDisk
 )
 
 // A mark is the latest order that changed an aspect or a setting.
@@ -97,10 +96,8 @@ func aspects(c Command) (changes aspect, dependsOn []aspect) {
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser, aspectMove}
 	case SetHardware:
 		return aspectHardware, []aspect{aspectDeletion, aspectHardware}
-	case Wake, PowerCycle:
+	case Wake:
 		return aspectPower, []aspect{aspectDeletion, aspectPower, aspectUser}
-	case RollBack:
-		return aspectDisk, []aspect{aspectDeletion, aspectUser, aspectDisk}
 	case SetUser:
 		return aspectUser, []aspect{aspectDeletion, aspectUser}
 	case SetPin:
@@ -121,9 +118,9 @@ func (h *History) Revision() (revision uint64) {
 	return revision
 }
 
-// Discontinued reports whether the desktop has been deleted, restored, recovered or rolled back since it was seen.
+// Discontinued reports whether the desktop has been deleted, restored or recovered since it was seen.
 func (h *History) Discontinued(since *Seen) bool {
-	return h.Marks[aspectDeletion].acted(since) || h.Marks[aspectDisk].acted(since)
+	return h.Marks[aspectDeletion].acted(since)
 }
 
 // overtaker returns the first aspect that the order depends on and that has changed since the sender looked, if any.

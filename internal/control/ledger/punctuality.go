@@ -25,9 +25,6 @@ func (t *txn) kept(r Report) Report {
 	if t.Version < timelinesSince {
 		r.Time, r.Ahead = Timeline{}, 0
 	}
-	if t.Version < Version4 {
-		r.Published = 0
-	}
 	return r
 }
 
@@ -50,16 +47,13 @@ func (m *Move) Took(now time.Time) time.Duration {
 }
 
 // Punctuality judges a move that is due within the given time. One that was withdrawn counts only if it was overdue by then.
-// So does a correction, since a wrong guess must not raise the share.
 func (m *Move) Punctuality(due time.Duration, now time.Time) Punctuality {
 	switch {
-	case m.Kind == Found:
-		return OnTime
-	case m.From == m.To || m.Drain > 0 || m.Outcome == Skipped || m.Kind.Unasked():
+	case m.From == m.To || m.Drain > 0 || m.Outcome == Skipped:
 		return Uncounted
 	case m.Took(now) > due || m.Outcome == Refused || m.Outcome == Failed:
 		return Late
-	case m.Outcome == Arrived && m.Kind != Correction:
+	case m.Outcome == Arrived:
 		return OnTime
 	}
 	return Uncounted
@@ -115,7 +109,7 @@ func (e Event) Ending() (MoveRecord, bool) {
 	route, remark, _ := strings.Cut(e.Detail, ": ")
 	from, to, _ := strings.Cut(strings.TrimPrefix(route, "from "), " to ")
 	m := Move{
-		ID: e.Move, From: cluster.Site(from), To: cluster.Node(to).Site(), By: e.By.Name, ByUser: e.By.User, Drain: e.Drain, Kind: e.Kind,
+		ID: e.Move, From: cluster.Site(from), To: cluster.Node(to).Site(), By: e.By.Name, ByUser: e.By.User, Drain: e.Drain,
 		Outcome: outcome, Requested: e.Time.Add(-e.Length), Ended: e.Time, Report: e.report(),
 	}
 	if to != string(m.To) {
@@ -128,7 +122,7 @@ func (e Event) Ending() (MoveRecord, bool) {
 }
 
 func (e Event) report() Report {
-	r := Report{Freeze: e.Freeze, BytesSent: e.Bytes, Published: e.Published}
+	r := Report{Freeze: e.Freeze, BytesSent: e.Bytes}
 	if e.Timeline != nil {
 		r.Time = *e.Timeline
 	}

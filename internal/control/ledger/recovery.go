@@ -24,7 +24,6 @@ type Checkpoint struct {
 	Epoch   cluster.Epoch // of its sighting, which unlike its own is above any that lost entries have used
 	At      time.Time     // by its host's clock
 	Stopped bool          `cbor:",omitempty"`
-	Deleted bool          `cbor:",omitempty"`
 	Commute Commute       `cbor:",omitzero"`
 	Access  Access        `cbor:",omitzero"`
 	Rewound cluster.Epoch `cbor:",omitempty"`
@@ -42,7 +41,7 @@ type Checkpoint struct {
 // Checkpoint describes a resident whose overlay had the root at the given time. The caller adds the disk's position.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 	return Checkpoint{
-		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Deleted: d.Deletion != nil, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin},
+		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin},
 		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver,
 	}
 }
@@ -50,8 +49,7 @@ func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 // Orphaned reports whether the site holds a standby of a desktop that was lost with another site.
 // Such a copy stays as it is until an operator decides (R2).
 func (s *State) Orphaned(d *Desktop) bool {
-	left := len(d.Replicas) > 0 || s.Version >= Version4 && d.Recovery != nil && d.Recovery.Discard
-	return s.Version >= CheckpointsSince && d.Presence == Away && left && (s.Vanished(d.Site) || d.Site == s.Site || d.Recovery != nil)
+	return s.Version >= CheckpointsSince && d.Presence == Away && len(d.Replicas) > 0 && (s.Vanished(d.Site) || d.Site == s.Site || d.Recovery != nil)
 }
 
 // A Recovery is an operator's decision about an orphaned standby. It takes effect once the name's registrar has granted it (R3).
@@ -80,7 +78,7 @@ type Adopt struct {
 func (Adopt) needs() int { return CheckpointsSince }
 
 func (c Adopt) apply(t *txn) error {
-	return t.editOrphan(c.Sighting, false, func(d *Desktop) error {
+	return t.editOrphan(c.Sighting, func(d *Desktop) error {
 		i := indexOf(d.Replicas, t.by.Node)
 		if i < 0 {
 			return fmt.Errorf("desktop %s %w", c.Name, ErrNotLost)
@@ -97,12 +95,12 @@ func (c Adopt) apply(t *txn) error {
 	})
 }
 
-func (t *txn) editOrphan(latest Sighting, orNoStandby bool, change func(*Desktop) error) error {
+func (t *txn) editOrphan(latest Sighting, change func(*Desktop) error) error {
 	return t.edit(latest.Name, func(d *Desktop) error {
 		switch {
 		case d.Attempt != nil || d.Recovery != nil:
 			return fmt.Errorf("desktop %s is %w", d.Name, ErrBusy)
-		case d.Spec.ID != latest.ID || d.learn(latest) != nil || !t.Orphaned(d) && (!orNoStandby || d.Presence != Away || !t.Vanished(d.Site)):
+		case d.Spec.ID != latest.ID || d.learn(latest) != nil || !t.Orphaned(d):
 			return fmt.Errorf("desktop %s %w", d.Name, ErrNotLost)
 		}
 		return change(d)
@@ -121,11 +119,7 @@ type Recover struct {
 func (Recover) needs() int { return CheckpointsSince }
 
 func (c Recover) apply(t *txn) error {
-	if t.Version < Version4 { // some nodes would drop them
-		c.Recovery.Checkpoint.Commute.Days, c.Recovery.Checkpoint.Deleted = 0, false
-	}
-	// A site that has only snapshots, of which its ledger knows nothing, may discard the desktop too.
-	return t.editOrphan(c.Sighting, c.Recovery.Discard && t.Version >= Version4, func(d *Desktop) error {
+	return t.editOrphan(c.Sighting, func(d *Desktop) error {
 		if d.Recovery = &c.Recovery; c.Recovery.Discard {
 			return nil
 		}
@@ -157,7 +151,6 @@ func (c Reregister) apply(t *txn) error {
 		if d.Spec.ID == c.ID && d.Presence != Deleted && !t.Exists(d) {
 			d.Highest = max(d.Highest, c.Epoch) + epochLead // the lost site may have gone through epochs that nobody has heard of
 			d.Presence, d.Site, d.Epoch = Away, c.Site, d.Highest
-			t.withhold(d)
 		}
 		if d.Presence == Away && d.Spec.ID == c.ID && d.Site == c.Site {
 			d.tell(c.Site)

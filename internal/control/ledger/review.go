@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -23,14 +22,11 @@ type Review struct {
 	// Wary means that some site has yet to answer any review in protocol version 3, so that any resident may have a twin (N6).
 	Wary bool `cbor:",omitempty"`
 
-	// Vouched is the word of an operator or of the witnesses that the site was not restored, so that nothing waits for the answers unless one shows that it was.
+	// Vouched is an operator's word that the site was not restored, so that nothing waits for the answers unless one shows that it was.
 	Vouched bool `cbor:",omitempty"`
 
 	// Copied means that two of some desktop's replicas have come back as copies of their files, which no such word outweighs.
 	Copied bool `cbor:",omitempty"`
-
-	// Contradicted means that some site has kept a serial that the ledger does not know, so that the witnesses cannot end the hold (W3).
-	Contradicted bool `cbor:",omitempty"`
 
 	// Missing has the latest sighting here of each desktop that the ledger lacks.
 	// A site that had answered before one was added may know better, so all are asked Again.
@@ -51,14 +47,11 @@ func (s *State) ErrIfHeld(d *Desktop) error {
 	if !d.Held {
 		return nil
 	}
-	return fmt.Errorf("site %s has restarted, and waits for %s to confirm that it still owns the desktop", s.Site, prose.Enumerate(s.Directory.Awaited))
+	return fmt.Errorf("site %s has restarted, and waits for %v to confirm that it still owns the desktop", s.Site, s.Directory.Awaited)
 }
 
-// Holding returns the names of the desktops that are Held.
-func (s *State) Holding() []string { return s.matching(func(d *Desktop) bool { return d.Held }) }
-
 // Unconfirmed reports whether a review has yet to show that the ledger knows all that became of its desktops and names.
-// That takes the witnesses' word or else every site's, since one that was cut off may have told no other what it has.
+// That takes every site's word, since one that was cut off may have told no other what it has.
 func (s *State) Unconfirmed() bool {
 	r := s.Directory.Review
 	return r.Round != 0 && (r.Old || !r.Vouched)
@@ -98,7 +91,6 @@ func (t *txn) suspect() {
 		}
 		d.Unproven, d.Held = d.Sighting().Epoch, true
 	})
-	t.editAll(func(d *Desktop) bool { return len(t.Witnessing.Witnesses) > 0 && t.leavingFor(d) != "" }, t.withhold) // a copy of the ledger may go on from the same serial
 	r := &t.Directory.Review
 	r.Round, r.Vouched = max(t.Index, r.Round+1), false
 	for _, name := range t.matching(t.misplaced) {
@@ -346,7 +338,6 @@ func (t *txn) letGo(d *Desktop, seen Sighting) {
 // reviewed follows a site's answer, and ends the review after the last.
 func (t *txn) reviewed() {
 	dir := &t.Directory
-	t.releaseUnbound()
 	if r := &dir.Review; len(dir.Awaited) == 0 && r.Again {
 		r.Round, r.Again = r.Round+1, false
 		t.startNameSync()

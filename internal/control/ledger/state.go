@@ -51,13 +51,9 @@ type State struct {
 	Directory Directory
 	Events    Events `cbor:"-"`
 
-	Witnessing Witnessing `cbor:",omitzero"`
-
 	Users     Users                              `cbor:",omitempty"`
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar
 	Reissued  map[pki.TokenID]uint64             `cbor:",omitempty"` // the entry that issued each token, if that was during a review
-
-	Rebalancing Rebalancing `cbor:",omitzero"`
 
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`
@@ -73,7 +69,6 @@ type State struct {
 
 	Erasures map[string]Erasure `cbor:",omitempty"` // whose slices are replaced, never changed
 
-	LentLayers   []page.Hash `cbor:",omitempty"` // that have been pushed from this site
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said

@@ -26,7 +26,6 @@ type Staffing struct {
 }
 
 // Run is what keeps Epoch from running. Only a Resident that is not Stopped is Crowded, and Overlap is no later than Highest.
-// One that is RollingBack is Stopped, and has no Attempt.
 type Run struct {
 	// Overhead is what its emulator takes beside its memory. It is set as the desktop is admitted, so that an upgrade uses up no room that was promised.
 	Overhead int64 `cbor:",omitempty"`
@@ -42,8 +41,6 @@ type Run struct {
 	Outage Stall
 
 	Holdup Holdup `cbor:",omitzero"`
-
-	Rollback Rollback `cbor:",omitzero"`
 }
 
 // Integrity is whether the disk has every acknowledged write, and an operator's leave to do without some.
@@ -97,12 +94,6 @@ type Remains struct {
 	Worth  float64
 	Valued time.Time
 
-	// DiskOnly means that the standby is kept for its checkpoint, and has no memory.
-	DiskOnly bool `cbor:",omitempty"`
-
-	// Offsite is set only for a Resident.
-	Offsite Offsite `cbor:",omitzero"`
-
 	// Recovery waits for the name's registrar. It is replaced, never changed.
 	Recovery *Recovery `cbor:",omitempty"`
 }
@@ -113,12 +104,6 @@ type Authenticity struct {
 	// Until that is ruled out it is Held: no other site is told of it or sent it, so that nothing done to it can harm the real one.
 	Unproven cluster.Epoch `cbor:",omitempty"`
 	Held     bool          `cbor:",omitempty"`
-
-	// Bound are the sites to which it was moving as it came to be Held. It is held until those have answered, whatever the witnesses say. The slice is replaced, never changed.
-	Bound []cluster.Site `cbor:",omitempty"`
-
-	// Unwitnessed is the Count of the serial for which its pending move, or the news of its grant or its erasure, waits.
-	Unwitnessed uint64 `cbor:",omitempty"`
 
 	// UserUnproven is the epoch from which the Review under way may find such a change that the ledger has lost. An order that assigns the desktop ends that.
 	UserUnproven cluster.Epoch `cbor:",omitempty"`

@@ -34,12 +34,10 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.registerDropped(old, d)
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
-	t.callOff(d)
 	t.divert(d)
 	t.bequeath(d)
 	t.recruit(d)
 	t.track(old, d)
-	t.testify(old, d)
 	t.count(d, 1)
 	t.chronicle(old, d)
 	t.Desktops[name] = d

@@ -24,7 +24,7 @@ func (s *State) UserRegistrars(user string) []cluster.Site { return s.Registrars
 func (t *txn) remember(user string, tokens []Token) (news bool) {
 	record := Access{User: user, Tokens: slices.Clone(t.Users[user])}
 	for _, token := range tokens {
-		if token.Live(t.now) && !token.SignedIn() && record.Standing(token.ID) == Stranger {
+		if token.Live(t.now) && record.Standing(token.ID) == Stranger {
 			record.Tokens, news = append(record.Tokens, token), true
 		}
 	}

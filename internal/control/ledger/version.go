@@ -68,10 +68,6 @@ func (t *txn) raise(founding bool) {
 		t.beginLineages()
 	}
 	t.registerAll()
-	t.appoint()
-	if t.Version >= Version4 {
-		t.lendAll()
-	}
 	if used || !founding {
 		t.note(Event{Action: "site.upgraded", Subject: string(t.Site), Detail: fmt.Sprint("to protocol version ", t.Version)})
 	}

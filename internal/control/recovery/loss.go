@@ -109,7 +109,7 @@ func PlanSiteLoss(lost cluster.Site) Plan {
 	p.Risks.Add("site")
 	p.Say("no other site hears from %s again; switch it off first, since if it is only cut off it goes on running its desktops", lost)
 	p.Say("every desktop at %s loses its memory; 'driftdesk desktop recover' can then boot those that have a checkpoint, as their disks were at that time", lost)
-	p.Say("a desktop that has a standby or snapshots keeps its name until it is recovered or discarded, and any other is lost for good")
+	p.Say("a desktop that has a standby keeps its name until it is recovered or discarded, and any other is lost for good")
 	return p
 }
 

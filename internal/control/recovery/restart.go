@@ -125,7 +125,7 @@ func (p *Plan) SayCheckpoints(known Sightings, desktops []*ledger.Desktop) {
 // PlanVouch says what it does to end the wait for a review's answers (N5), and whether there is any such wait.
 func PlanVouch(state *ledger.State) (p Plan, waits bool, _ error) {
 	review := state.Directory.Review
-	if p = newPlan(); !state.Unconfirmed() && len(state.Holding()) == 0 {
+	if p = newPlan(); !state.Unconfirmed() {
 		p.Say("none: the site waits for no other to confirm its ledger")
 		return p, false, nil
 	}

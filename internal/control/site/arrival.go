@@ -15,7 +15,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/guest"
-	"github.com/driftdesk/driftdesk/internal/policy"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -91,8 +90,6 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 		decline(fmt.Sprintf("site %s has already seen epoch %d", d.agent.site(), rec.Highest))
 	case !rec.KeptBy(d.agent.cfg.Self) || w == nil:
 		decline(fmt.Sprintf("%s no longer keeps a copy of the desktop", d.agent.cfg.Self.Node))
-	case p.History.GoingAhead() && d.agent.ErrIfNoneAhead(rec.Spec) != nil:
-		decline(d.agent.ErrIfNoneAhead(rec.Spec))
 	case w.Copying() && d.agent.now().Sub(d.asked.since) < catchUpWithin:
 	case !p.Stopped && d.mayPause(d.inStep(), p.Pairs) != nil:
 		d.rebuffs.noteUnready(d.agent.now())
@@ -114,14 +111,6 @@ func (d *desktop) accept(from cluster.Member, p handoff.Prepare) {
 			d.reconcile()
 		})
 	}
-}
-
-// ErrIfNoneAhead says why the site does not take a desktop that nobody has asked for.
-func (a *Agent) ErrIfNoneAhead(spec ledger.Spec) error {
-	if err := a.ledger.ErrIfNoneAhead(); err != nil || policy.RoomAhead(a.ledger.RoomAfter(spec)) {
-		return err
-	}
-	return fmt.Errorf("site %s keeps the rest of its memory for requested moves and a failover", a.site())
 }
 
 // Hindrance says what keeps this node from taking in a desktop's disk, if that is known.
@@ -255,7 +244,7 @@ func (v *arrival) join(a *ledger.Attempt) party {
 	case a.Index < d.agent.joined || v.ran:
 		return handoff.NewWitness(v, id, source, host, opened, others...)
 	case host == d.agent.cfg.Self:
-		return handoff.NewDestination(d.agent.now(), v, id, source, a.Replicas, a.Paired)
+		return handoff.NewDestination(v, id, source, a.Replicas, a.Paired)
 	}
 	return handoff.NewPeer(v, id, source, host, others...)
 }
@@ -269,7 +258,7 @@ func (v *arrival) settle() {
 	moved := v.ran || d.record.Presence == ledger.Resident && d.record.Epoch == v.epoch
 	switch {
 	case moved && !v.ran:
-		v.report(v.verified, d.agent.now())
+		v.report(v.verified)
 	case !moved && d.machine != nil && d.machine == image.Machine:
 		d.machine.Lease(0)
 		d.machine.SetEpoch(0)
@@ -279,8 +268,8 @@ func (v *arrival) settle() {
 }
 
 // report closes the attempt as MOVED, with the move's figures. Those of a guest that has to get going follow once it has.
-func (v *arrival) report(frozeAt, resumed clock.Time) {
-	d, report := v.d, v.image.Report
+func (v *arrival) report(frozeAt clock.Time) {
+	d, report, resumed := v.d, v.image.Report, v.d.agent.now()
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
 	var warmed clock.Time
 	measure := func() {
@@ -330,7 +319,7 @@ func (v *arrival) LogOpen() {
 }
 
 func (v *arrival) Run(frozeAt clock.Time) {
-	v.ran, v.d.resumed = true, 0
+	v.ran = true
 	v.d.reconcile()
-	v.report(frozeAt, cmp.Or(v.d.resumed, v.d.agent.now()))
+	v.report(frozeAt)
 }

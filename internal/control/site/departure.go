@@ -12,7 +12,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 )
 
@@ -40,8 +39,6 @@ type Departure struct {
 	events DepartureEvents
 	epoch  cluster.Epoch
 	source *handoff.Source // once the ledger has opened the attempt
-
-	unproposed *ledger.Open // while the move waits for the site's witnesses
 
 	frozen   bool
 	pausedAt clock.Time
@@ -74,38 +71,17 @@ func (a *Agent) Depart(name, moveID string, to cluster.Node, events DepartureEve
 			return nil, err
 		}
 	}
-	p := &Departure{d: d, events: events, unproposed: &open}
-	if err := p.errIfUnwitnessed(); err != nil {
-		return nil, err
-	}
-	d.departure = p
-	p.propose()
-	return p, nil
-}
-
-func (p *Departure) errIfUnwitnessed() error {
-	if p.d.record.Unwitnessed == 0 {
-		return nil
-	}
-	return cmp.Or(p.d.agent.ledger.ErrIfHeld(p.d.record), p.d.agent.directory.ErrIfUnwitnessed())
-}
-
-// propose asks the ledger to open the attempt, once the move is witnessed (W2).
-func (p *Departure) propose() {
-	d, a, open := p.d, p.d.agent, *p.unproposed
-	if d.record.Unwitnessed != 0 {
-		d.alarm.In(port.Repeat)
-		return
-	}
-	p.unproposed = nil
 	d.noteLapse()
-	a.recordStalls(d.name) // the history leaves as it is when the attempt opens
+	a.recordStalls(name) // the history leaves as it is when the attempt opens
+	p := &Departure{d: d, events: events}
+	d.departure = p
 	a.Propose(open, func(err error) {
 		if d.departure == p && p.source == nil {
 			p.end(fmt.Errorf("%w: %w", ErrStayed, cmp.Or(err, ledger.ErrStale)))
 			d.reconcile()
 		}
 	})
+	return p, nil
 }
 
 // inStep returns this node and then the live replicas that its writer keeps up to date.
@@ -122,17 +98,10 @@ func (d *desktop) inStep() []cluster.Member {
 // Pause freezes the desktop and starts the deadline (M3). It reports whether it did. Trip is the least round trip to the destination, or zero.
 func (p *Departure) Pause(trip time.Duration) bool {
 	defer p.d.reconcile()
-	if err := cmp.Or(p.d.agent.Steady(), p.errIfUnwanted()); err != nil {
+	if err := p.d.agent.Steady(); err != nil {
 		p.Abandon(err.Error())
 	}
 	return p.d.departure == p && p.source != nil && p.source.Pause(p.d.agent.now(), trip)
-}
-
-func (p *Departure) errIfUnwanted() error {
-	if rec, stays := p.d.record, p.d.agent.cfg.Stays; rec.GoingAhead() && stays != nil {
-		return stays(rec, rec.Pending().To)
-	}
-	return nil
 }
 
 // Drain blocks the paused desktop's writes, and calls done with the disk's hashes once none is in flight.
@@ -188,14 +157,6 @@ func (p *Departure) end(err error) {
 func (d *desktop) syncDeparture() {
 	p, rec := d.departure, d.record
 	if p == nil {
-		return
-	}
-	if p.unproposed != nil {
-		if err := p.errIfUnwitnessed(); err != nil || p.reason != "" {
-			p.end(fmt.Errorf("%w: %w", ErrStayed, cmp.Or(err, errors.New(p.reason))))
-		} else {
-			p.propose()
-		}
 		return
 	}
 	if a := rec.Attempt; p.source == nil && a != nil && a.From == d.agent.cfg.Self {

@@ -87,8 +87,6 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		if local {
 			a.soundingCame(from.Node, msg)
 		}
-	case Evicted:
-		a.evictedCame(from.Node.Site(), msg)
 	case Read:
 		a.read(from.Node, msg)
 	case Reading:
@@ -97,7 +95,6 @@ func (a *Agent) dispatch(from cluster.Member, local bool, msg any) {
 		a.mismatches.receive(msg)
 		a.orderRunner.receive(from.Node, msg)
 		a.folders.Receive(from.Node, msg)
-		a.shelf.Receive(from.Node, msg)
 		a.guard.Receive(from.Node, msg)
 		a.directory.Receive(from.Node, msg)
 	}

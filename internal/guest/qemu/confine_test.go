@@ -40,14 +40,3 @@ func TestAConfinedProgramMayBeALinkToAnotherPrefix(t *testing.T) {
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
-
-func TestAConfinedProgramSignalsOnlyItself(t *testing.T) {
-	const signalsMended = 1 << 1 // without which the library leaves them alone
-	if errata, _ := landlock.LandlockGetErrata(); errata <= 0 || errata&signalsMended == 0 {
-		t.Skip("the kernel's Landlock does not cover signals")
-	}
-	cmd := confined("sh", "-c", "kill -0 $$ && ! kill -0 $PPID")
-	cmd.Dir = t.TempDir()
-	output, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}

@@ -15,12 +15,11 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
-	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // A save ends on QEMU's word and on nothing else, and leaves the next one nothing of its own.
 func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
-	ours, file, err := socket.Pair()
+	ours, file, err := socketPair()
 	require.NoError(t, err)
 	defer ours.Close()
 	theirs, err := net.FileConn(file)
@@ -59,9 +58,9 @@ func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
 	e.monitor, err = qmp.Open(ours)
 	require.NoError(t, err)
 	d := new(devices)
-	require.ErrorContains(t, e.save(d, nil), "could not migrate")
-	require.ErrorContains(t, e.save(d, nil), "could not migrate")
-	require.NoError(t, e.save(d, nil))
+	require.ErrorContains(t, e.save(d), "could not migrate")
+	require.ErrorContains(t, e.save(d), "could not migrate")
+	require.NoError(t, e.save(d))
 	var stored strings.Builder
 	require.NoError(t, d.replay(&stored, func([]byte) {}))
 	require.Equal(t, "whole", stored.String())

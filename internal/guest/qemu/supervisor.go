@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -17,16 +16,12 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
-	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // A spec is what a driver tells a supervisor. Its Dir is the guest's own folder.
 type spec struct {
 	Options
-	Config   guest.Config
-	Settings Settings
-	Trial    bool // it will never have a disk
-	Assumed  bool // an arriving guest has not said what its accelerator is
+	Config guest.Config
 
 	// Compatible withholds what a supervisor of the release before could not take over: the latest devices, and viewers that send keys' positions.
 	Compatible bool
@@ -37,9 +32,7 @@ type supervisor struct {
 	spec    spec
 	control process.Control
 	reserve *reserve
-	flash   []slot
 	qemu    *emulator
-	uefi    *uefi // nil with a BIOS
 	fence   fence
 	disk    *disk
 	users   *users
@@ -48,7 +41,6 @@ type supervisor struct {
 	warmUp  warmUp
 	vitals  vitals
 	pollAt  clock.Time // of warmUp
-	lookAt  clock.Time // at the keyboard, not before
 	said    uint64     // by the console, when the guest arrived
 	warmed  func()     // ends the favour that it has had since
 
@@ -91,11 +83,7 @@ func Main() error {
 		<-v.qemu.ended
 		fail(v.qemu.outcome())
 	}()
-	if v.uefi != nil {
-		go func() { fail(<-v.uefi.failed) }()
-	}
 	if err = v.loop(ctx); errors.Is(err, errPoweredOff) {
-		v.uefi.halt()
 		// It waits to be killed, so that a daemon which is away just now does not take it for a guest that has crashed.
 		v.control.PowerOff()
 		select {}
@@ -105,30 +93,23 @@ func Main() error {
 
 func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *supervisor, err error) {
 	v = &supervisor{spec: s, control: shell.Control, reserve: reserveIn(shell.Mapping.Bytes), wake: newNudger(), awaited: s.Config.Arriving}
-	v.fence.control, v.fence.changed, v.warmUp = shell.Control, newNudger(), warmUp{control: shell.Control, kvm: s.underKVM()}
+	v.fence.control, v.fence.changed, v.warmUp.control = shell.Control, newNudger(), shell.Control
 	if v.users, err = newUsers(s, v.reserve, shell, v.wake.nudge); err != nil {
 		return nil, err
 	}
-	ours, theirs, err := socket.Pair()
+	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
-	v.disk = newDisk(context.WithoutCancel(ctx), s, shell.Control)
+	v.disk = newDisk(ctx, s, shell.Control)
 	go nbd.Serve(ctx, ours, func(string) (nbd.Device, error) { return v.disk, nil }) //nolint:errcheck // QEMU hangs up only as it ends
 
-	runtime.LockOSThread() // for good, since its children die with it
-	if v.flash = flashSlotsIn(shell.Mapping.Bytes, s.Settings.Board); s.Settings.IsUEFI() {
-		if v.uefi, err = startUEFI(ctx, s, v.disk); err != nil {
-			return nil, err
-		}
-	}
-	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.agent.Theirs, v.users.console, v.uefi, func(pid int) error {
+	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.console, func(pid int) error {
 		return shell.Track(s.Tracker, func() ([]memory.View, error) {
 			ram, err := shell.Region.ProtectIn(pid)
 			if err != nil {
 				return nil, err
 			}
-			ram.Nested = s.underKVM()
 			own, err := shell.Mapping.Protect()
 			return []memory.View{ram, own.From(page.Number(ram.Pages))}, err
 		})
@@ -177,7 +158,6 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 		err := v.attendPowerButton()
 		wait := min(v.users.serve(p.Now), v.followWarmUp(p.Now))
 		v.control.SetTrouble(v.checkVitals(p.Now))
-		v.watchKeyboard(p.Now) // last, so that it keeps no check from the monitor
 		return wait, err
 	}
 	return time.Hour, nil
@@ -218,9 +198,6 @@ func (v *supervisor) run(p process.Permit) error {
 	}
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
-		if !v.spec.underKVM() {
-			v.users.screen.GuestIsCold(time.Now())
-		}
 	}
 	v.time.start(clock.Now())
 	v.vitals.checkAt = p.Now.Add(checkEvery) // it has just answered, and a move's next stop should not wait for a check
@@ -228,7 +205,6 @@ func (v *supervisor) run(p process.Permit) error {
 	v.fence.armed.Store(true)
 	v.fence.changed.nudge()
 	v.running = true
-	v.uefi.resume()
 	return v.qemu.resume()
 }
 
@@ -249,20 +225,17 @@ func (v *supervisor) halt() error {
 	}
 	v.users.screen.Settle()
 	v.users.lan.Settle()
-	if err := v.disk.drain(func() error { defer v.uefi.halt(); return v.qemu.stop() }); err != nil {
+	if err := v.disk.drain(v.qemu.stop); err != nil {
 		return err
 	}
 	v.fence.armed.Store(false)
 	v.running = false
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())
 	v.users.lan.Drain()
-	v.users.agent.TakeBack()
-	defer v.users.agent.Save()
-	v.reserve.heldAt = v.reserve.clock
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()
-	v.unsaved = v.qemu.save(&v.reserve.devices, v.flash)
+	v.unsaved = v.qemu.save(&v.reserve.devices)
 	return nil
 }
 
@@ -275,15 +248,18 @@ func (v *supervisor) restore(ctx context.Context) error {
 	if v.reserve.model > latestModel {
 		return fmt.Errorf("%w: it has devices of a later release", guest.ErrUnfit)
 	}
-	if v.spec.Assumed && v.spec.underKVM() && v.reserve.devices.lack(kvmClockSection) { // QEMU itself refuses the other way round
-		return fmt.Errorf("%w: it booted under emulation by an earlier release, so it needs a node whose qemu_accel is not %q", guest.ErrUnfit, OnlyKVM)
-	}
 	before := threadsOf(v.qemu.cmd.Process.Pid)
-	err := v.qemu.load(ctx, v.spec.late(v.reserve.model), &v.reserve.devices, v.flash, func(plain []byte) {
-		v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
+	err := v.qemu.load(ctx, v.spec.extras(v.reserve.model), &v.reserve.devices, func(plain []byte) {
+		if v.spec.Accelerator == "tcg" { // under KVM the kernel keeps the cycle counter, and the other clocks must agree with that
+			v.time.advance(plain, v.reserve.clock, clock.Now(), time.Now())
+		}
 	})
 	if err == nil {
-		v.control.Expect(forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid)))
+		warmUp := usualWarmUp
+		if v.spec.Accelerator == "tcg" {
+			warmUp = forecastWarmUp(before, threadsOf(v.qemu.cmd.Process.Pid))
+		}
+		v.control.Expect(warmUp)
 		return nil
 	}
 	err = v.qemu.explain(err)

@@ -10,7 +10,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/lan"
-	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vnc"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
@@ -49,7 +48,6 @@ type users struct {
 	inbox   port.Inbox
 	console *console
 	screen  *vnc.Relay
-	agent   *vdagent.Agent
 	lan     *lan.LAN
 
 	server *session.Server // from the first run here
@@ -63,15 +61,12 @@ func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, 
 		return socket.Dial(context.Background(), filepath.Join(s.Dir, screenSocket))
 	})}
 	u.screen.OffersNoPositions = s.Compatible
-	if u.agent, err = vdagent.New(&r.agent); err != nil {
-		return nil, err
-	}
 	if u.console, err = newConsole(&r.console); err != nil {
 		return nil, err
 	}
 	u.lan, err = lan.New(lan.Config{
 		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Search: resolve.SystemSettings().Search,
-		Guest: s.Config.ID, Daemon: s.OutwardSocket, Node: s.Node, Wake: wake,
+		Guest: s.Config.ID, Daemon: s.OutwardSocket, Wake: wake,
 	})
 	return u, err
 }
@@ -91,13 +86,7 @@ func (u *users) resume(p process.Permit) {
 		u.server = session.NewServer(p.Now, session.ServerConfig{
 			Plan: sessionPlan, Memory: u.reserve.sessions[:sessionPlan.Size()], Boot: u.reserve.booted, Epoch: p.Epoch, Handler: u, Send: u.send,
 		})
-		if u.reserve.heldAt != u.reserve.clock {
-			u.reserve.lan.ForgetHolders()
-		}
 		u.lan.Arrive()
-		if u.agent.Arrive(time.Now()); u.reserve.model >= agentModel {
-			u.screen.Agent, u.screen.Transfers = u.agent, &u.reserve.transfers
-		}
 	}
 }
 
@@ -107,7 +96,6 @@ func (u *users) serve(now clock.Time) time.Duration {
 		u.server.Receive(l.At, l.Route, l.Packet)
 	}
 	u.console.listen()
-	u.agent.Step(time.Now())
 	wait := pollAlone
 	if u.lan.Step() {
 		wait = pollWatched
@@ -121,7 +109,7 @@ func (u *users) serve(now clock.Time) time.Duration {
 	u.screen.Sweep()
 	u.server.Step(clock.Now(), min(now.Sub(u.served), time.Second)) // for any longer, it had no lease
 	u.served = now
-	return min(wait, max(min(u.server.Deadline(), u.lan.Deadline()).Sub(now), 0))
+	return min(wait, max(u.server.Deadline().Sub(now), 0))
 }
 
 func (u *users) Accept(name string) (uint8, error) {

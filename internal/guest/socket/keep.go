@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-
-	"github.com/driftdesk/driftdesk/internal/base/clock"
 )
 
 // lookEvery is well within a freeze, so that a guest which arrives just after its socket has gone hardly waits.
@@ -35,7 +33,7 @@ func Keep(path string) (net.Listener, error) {
 func (k *kept) Accept() (net.Conn, error) {
 	for {
 		listener := k.renew()
-		_ = listener.SetDeadline(time.Now().Add(clock.UntilBeat(lookEvery))) // fails only once it is closed
+		_ = listener.SetDeadline(time.Now().Add(lookEvery)) // fails only once it is closed
 		if conn, err := listener.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return conn, err
 		}

@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,49 +20,38 @@ import (
 const sweeps = 8
 
 func (c *Maintainer) collect(ctx context.Context) {
-	for unneeded := map[page.Hash]*disuse{}; clock.Sleep(ctx, c.CollectAfter/sweeps) == nil; {
+	for unneeded := map[page.Hash]time.Time{}; clock.Sleep(ctx, c.CollectAfter/sweeps) == nil; {
 		unneeded = c.sweep(ctx, unneeded, time.Now())
 	}
 }
 
-// A disuse is a spell in which the site has not needed a layer.
-type disuse struct {
-	since time.Time
-	clear map[cluster.Site]bool // whether each site that has been asked since CollectAfter could do without it, when it last answered
-}
-
-// sweep removes each layer that for CollectAfter has been neither needed by the site nor held, unless another site needs it and lacks it.
-// A site that has lent the layer needs every other's word on that, though not all at once. Sweep takes and returns the layers that are unneeded.
-func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]*disuse, now time.Time) map[page.Hash]*disuse {
+// sweep removes each layer that for CollectAfter has been neither needed by the site nor held, unless another
+// site needs it and lacks it, or does not say. It takes and returns since when each layer has been unneeded.
+func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, now time.Time) map[page.Hash]time.Time {
 	own, err := c.depot.Own()
 	if err != nil {
 		c.Log.Error("cannot list the layers to collect", "error", err)
 	}
 	own, lost := c.unneeded(own)
-	cutoff, after := now.Add(-c.CollectAfter), map[page.Hash]*disuse{}
+	cutoff, after := now.Add(-c.CollectAfter), map[page.Hash]time.Time{}
 	var ripe []page.Hash
 	for _, layer := range own {
-		if after[layer] = cmp.Or(before[layer], &disuse{now, map[cluster.Site]bool{}}); !after[layer].since.After(cutoff) {
+		since, known := before[layer]
+		if !known {
+			since = now
+		}
+		if after[layer] = since; !since.After(cutoff) {
 			ripe = append(ripe, layer)
 		}
 	}
-	kept := map[page.Hash]bool{}
 	for _, site := range c.otherSites(lost) {
-		lacked, answered := c.depot.askLacks(ctx, site, ripe)
-		if ctx.Err() != nil {
+		if lacked := c.depot.lackedAt(ctx, site, ripe); len(lacked) > 0 && ctx.Err() == nil {
+			c.Log.Info("keeping unused layers for a site that lacks them or does not answer", "site", site, "layers", len(lacked))
+			ripe = slices.DeleteFunc(ripe, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
+		} else if ctx.Err() != nil {
 			return after
 		}
-		for _, layer := range ripe {
-			if answered {
-				after[layer].clear[site] = !slices.Contains(lacked, layer)
-			}
-			if is, known := after[layer].clear[site]; !is && (known || c.lent(layer)) {
-				c.Log.Info("keeping unused layers for a site that lacks them or does not answer", "site", site, "layer", layer.String())
-				kept[layer] = true
-			}
-		}
 	}
-	ripe = slices.DeleteFunc(ripe, func(layer page.Hash) bool { return kept[layer] })
 	ripe, _ = c.unneeded(ripe) // asking the sites took time
 	for _, layer := range ripe {
 		size := c.depot.Bytes(layer)
@@ -77,7 +65,7 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]*disuse, no
 }
 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
-// If that was an image which the site has pushed, it fails while another site needs it and lacks it, or does not say.
+// It fails while another site needs it and lacks it, as for an image that was imported from the same file, or does not say.
 func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 	since, needed := time.Now(), false
 	var others []cluster.Site
@@ -89,7 +77,7 @@ func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 	} else if needed {
 		return nil
 	}
-	if c.depot.Has(layer) && c.lent(layer) {
+	if c.depot.Has(layer) {
 		var asking errgroup.Group
 		for _, site := range others {
 			asking.Go(func() error {
@@ -134,13 +122,6 @@ func (c *Maintainer) eraseRestored(ctx context.Context) {
 func (c *Maintainer) inUse(layer page.Hash) (needed bool) {
 	c.Read(func(state *ledger.State) { needed = state.Needed()[layer] })
 	return needed
-}
-
-// lent errs towards true.
-func (c *Maintainer) lent(layer page.Hash) bool {
-	lent := true
-	c.Read(func(state *ledger.State) { lent = state.Lent(layer) })
-	return lent
 }
 
 func (c *Maintainer) otherSites(lost map[cluster.Site]bool) []cluster.Site {

@@ -20,7 +20,7 @@ func TestALayerIsCollectedOnlyAfterAWholeSpellOfDisuse(t *testing.T) {
 		}
 		return current
 	}})
-	var unneeded map[page.Hash]*disuse
+	var unneeded map[page.Hash]time.Time
 	now := time.Now()
 	survives := func(wait time.Duration) bool {
 		now = now.Add(wait)

@@ -95,12 +95,6 @@ func (d *Depot) ask(ctx context.Context, node cluster.Node, service string) ([]p
 // lackedAt returns those of the layers that a site needs and that none of its nodes has, leaving this one out.
 // It returns them all if no node answers.
 func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
-	lacked, _ := d.askLacks(ctx, site, layers)
-	return lacked
-}
-
-// askLacks is lackedAt, and also reports whether any node answered.
-func (d *Depot) askLacks(ctx context.Context, site cluster.Site, layers []page.Hash) (_ []page.Hash, answered bool) {
 	layers = slices.Clone(layers)
 	for node := range d.nodesOf(site) {
 		if len(layers) == 0 {
@@ -108,8 +102,7 @@ func (d *Depot) askLacks(ctx context.Context, site cluster.Site, layers []page.H
 		}
 		if lacks, err := d.ask(ctx, node, lackService); err == nil {
 			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return !slices.Contains(lacks, layer) })
-			answered = true
 		}
 	}
-	return layers, answered
+	return layers
 }

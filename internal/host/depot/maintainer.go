@@ -21,7 +21,7 @@ type Care struct {
 	// Read calls f with the site's ledger and reports true, unless this node's copy may be out of date.
 	Read func(f func(*ledger.State)) bool
 
-	// Aside, unless it is nil, returns the layers of the node's snapshots and of the copies that it has set aside, and whether some copy may need any. It is called inside Read.
+	// Aside, unless it is nil, returns the layers of the copies that the node has set aside, and whether some copy may need any. It is called inside Read.
 	Aside func() (layers []page.Hash, unknown bool)
 
 	ScrubEvery   time.Duration // on average, from the end of one pass to the start of the next
@@ -43,7 +43,6 @@ type Maintainer struct {
 func NewMaintainer(d *Depot, care Care) *Maintainer {
 	c := &Maintainer{Care: care, depot: d, failures: map[page.Hash]failure{}}
 	c.takeStock()
-	d.OnRepair(func(damage *image.CorruptError) { c.Log.Warn("a layer had rotted, and was repaired", "damage", damage) })
 	d.transport.Handle(lackService, c.tellLacks)
 	d.transport.Handle(crampService, c.tellCramps)
 	return c
@@ -75,11 +74,13 @@ func (c *Maintainer) scrub(ctx context.Context) {
 		if c.depot.Patrol(ctx, layer, scrubRate) == nil {
 			continue
 		}
-		switch _, err := c.depot.Mend(ctx, layer); {
+		switch damage, err := c.depot.Mend(ctx, layer); {
 		case ctx.Err() != nil:
 			return
 		case err != nil && c.depot.Has(layer):
 			c.Log.Error("a layer is bad, and cannot be repaired", "layer", layer.String(), "error", err)
+		case damage != nil:
+			c.Log.Warn("a layer had rotted, and was repaired", "damage", damage)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -42,7 +43,7 @@ const (
 // A clientChannel is a client at one address.
 type clientChannel struct {
 	*access.Channel
-	path path
+	path udp.Path
 
 	// Gateway.mu guards the rest. Once the channel is open, desktop and token do not change.
 	stage   stage
@@ -52,11 +53,6 @@ type clientChannel struct {
 	refusal access.Message // once it is over
 	session uint64         // that the desktop last spoke of
 	awaits  uint64         // a session, in Gateway.awaiters
-
-	ticket  []byte         // the latest, unless the token is a bearer token; never changed
-	signer  *access.Signer // of the tickets of a client that has handed over its key
-	shownTo cluster.Node
-	shown   int // packets that have taken the ticket there
 
 	host       cluster.Node  // where packets go; empty if unknown
 	epoch      cluster.Epoch // the highest that the desktop has been heard in
@@ -119,7 +115,7 @@ func (l *clientChannel) countUnanswered() bool {
 }
 
 func (g *Gateway) forward(l *clientChannel, host cluster.Node, packet []byte) {
-	if rate := g.send(host, relay{kind: input, channel: l.ID, desktop: l.desktop, token: l.token, ticket: g.ticketFor(l, host), body: packet}); rate > 0 {
+	if rate := g.send(host, relay{kind: input, channel: l.ID, desktop: l.desktop, token: l.token, body: packet}); rate > 0 {
 		g.tell(l, access.Message{Verb: access.Carry, Body: session.Advise(packet, rate)})
 	}
 }

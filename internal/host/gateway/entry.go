@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
@@ -26,7 +25,7 @@ const (
 
 type hello struct {
 	datagram []byte
-	from     path
+	from     udp.Path
 }
 
 // read runs until the socket is closed.
@@ -40,36 +39,26 @@ func (g *Gateway) read(ctx context.Context, hellos chan<- hello) error {
 		} else if err != nil {
 			return fmt.Errorf("read clients' datagrams: %w", err)
 		}
-		g.take(ctx, buffer[:n], path{Path: from}, hellos)
-	}
-}
-
-// take acts on a client's datagram. Those of one path come from one goroutine.
-func (g *Gateway) take(ctx context.Context, datagram []byte, from path, hellos chan<- hello) {
-	switch kind, id := access.Peek(datagram); kind {
-	case access.Probe:
-		g.write(access.Note(access.Echo, id), from)
-	case access.Hello:
-		select {
-		case hellos <- hello{bytes.Clone(datagram), from}:
-		default:
-		}
-	case access.Sealed:
-		if l := g.channel(id); l == nil || l.path != from {
-			g.write(access.Note(access.Stranger, id), from)
-		} else if m, err := l.Open(datagram); err == nil {
-			g.hear(ctx, l, m)
+		switch kind, id := access.Peek(buffer[:n]); kind {
+		case access.Probe:
+			g.write(access.Note(access.Echo, id), from)
+		case access.Hello:
+			select {
+			case hellos <- hello{bytes.Clone(buffer[:n]), from}:
+			default:
+			}
+		case access.Sealed:
+			if l := g.channel(id); l == nil || l.path != from {
+				g.write(access.Note(access.Stranger, id), from)
+			} else if m, err := l.Open(buffer[:n]); err == nil {
+				g.hear(ctx, l, m)
+			}
 		}
 	}
 }
 
-// write takes a failure for one more lost packet.
-func (g *Gateway) write(datagram []byte, to path) {
-	if to.socket != nil {
-		_, _ = to.socket.Write(datagram)
-	} else {
-		_ = udp.Answer(g.cfg.Socket, datagram, to.Path)
-	}
+func (g *Gateway) write(datagram []byte, to udp.Path) {
+	_ = udp.Answer(g.cfg.Socket, datagram, to) // a failure is one more lost packet
 }
 
 func (g *Gateway) tell(l *clientChannel, m access.Message) { g.write(l.Seal(m), l.path) }
@@ -110,9 +99,7 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	g.mu.Lock()
 	stage, refusal, from := l.stage, l.refusal, l.path.Remote.Addr()
 	if stage == open {
-		if l.heard = time.Now(); m.Verb == access.Login {
-			l.renew(m.Body)
-		}
+		l.heard = time.Now()
 	}
 	begin := stage == unproven && m.Verb == access.Login && g.entered < maxEntering && g.enteredBy[from] < maxEach
 	if begin {
@@ -123,8 +110,8 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	g.mu.Unlock()
 	switch {
 	case begin:
-		shown := bytes.Clone(m.Body)
-		g.tasks.Go(func() { g.enter(ctx, l, shown) })
+		token := string(m.Body)
+		g.tasks.Go(func() { g.enter(ctx, l, token) })
 	case stage == entering:
 		g.tell(l, access.Message{Verb: access.Pending})
 	case stage == over:
@@ -138,13 +125,9 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	}
 }
 
-// enter checks a client's ticket or token, and finds its desktop. One that cannot be found now is looked for again.
-func (g *Gateway) enter(ctx context.Context, l *clientChannel, shown []byte) {
-	var host cluster.Node
-	id, key, err := g.identify(l.desktop, shown)
-	if err == nil {
-		host, err = g.cfg.Admit(ctx, id, l.desktop)
-	}
+// enter checks a client's token, and finds its desktop. One that cannot be found now is looked for again.
+func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
+	id, host, err := g.cfg.Admit(ctx, token, l.desktop)
 	if err == nil && host == "" {
 		host, _ = g.cfg.Find(ctx, l.desktop)
 	}
@@ -155,16 +138,12 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, shown []byte) {
 	}
 	if l.stage = unproven; err == nil {
 		l.stage, l.token, l.host, l.heard = open, id, host, time.Now()
-		if l.renew(shown); key != nil {
-			l.signer = access.NewSigner(key, l.desktop, g.self)
-		}
 		g.count(l)
 	}
 	desktop := l.desktop
 	g.mu.Unlock()
 	switch {
 	case err == nil:
-		l.path.prove(id)
 		g.cfg.Log.Info("let a client in", "desktop", desktop, "token", id.String(), "from", l.path.Remote)
 		g.tell(l, access.Message{Verb: access.Granted})
 	case !errors.Is(err, ErrUndecided):

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
-	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
@@ -112,25 +110,17 @@ func (g *Gateway) deliver(m relay) {
 		if err := g.cfg.Check(m.desktop, m.token); errors.Is(err, ErrUnsure) {
 			return // the guest has no lease, and would act on the packet once it has, whatever has been revoked
 		} else if err != nil {
-			g.refuse(m, err)
+			refusal := access.Refusal(err)
+			g.send(m.gateway, relay{kind: refused, channel: m.channel, desktop: m.desktop, verb: refusal.Verb, body: refusal.Body})
 			return
 		}
 		h.edit(func() { h.passed[key] = true })
 	}
 	var label []byte
 	if !farewell {
-		var err error
-		if m.ticket, err = g.vouch(m, time.Now()); err != nil {
-			g.refuse(m, err)
-			return
-		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
-			g.visit(m, b, time.Now())
 		}
-	}
-	if farewell || label != nil {
-		g.cfg.Heard(time.Now(), presence.Sign{Desktop: m.desktop, Session: session.IDOf(m.body), Site: m.gateway.Site(), Operator: m.token.IsOperator(), Farewell: farewell})
 	}
 	route := encodeRoute(m.channel, m.gateway)
 	for _, machine := range guests {
@@ -142,13 +132,4 @@ func (g *Gateway) deliver(m relay) {
 		m.kind = copied
 		g.send(heir, m)
 	}
-}
-
-// refuse tells a packet's gateway why it was dropped.
-func (g *Gateway) refuse(m relay, why error) {
-	answer := relay{kind: unvouched, channel: m.channel, desktop: m.desktop}
-	if refusal := access.Refusal(why); !errors.Is(why, errNoTicket) {
-		answer.kind, answer.verb, answer.body = refused, refusal.Verb, refusal.Body
-	}
-	g.send(m.gateway, answer)
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
-	"github.com/driftdesk/driftdesk/internal/host/presence"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
@@ -37,16 +36,14 @@ const (
 // A rig is three nodes, whose directory says that the desktop "alice" is at the source. The token "good" opens it.
 type rig struct {
 	*testing.T
-	nodes     map[cluster.Node]*Gateway
-	found     atomic.Value // a cluster.Node
-	revoked   sync.Map     // the nodes that know the token to be revoked
-	cutOff    sync.Map     // the nodes whose messages to others are lost
-	crossed   atomic.Int64 // bytes between sites
-	advice    atomic.Int64
-	operators sync.Map     // by pki.TokenID
-	sessions  atomic.Int64 // that have been recorded
-	searches  atomic.Int64
-	workers   sync.WaitGroup
+	nodes    map[cluster.Node]*Gateway
+	found    atomic.Value // a cluster.Node
+	revoked  sync.Map     // the nodes that know the token to be revoked
+	cutOff   sync.Map     // the nodes whose messages to others are lost
+	crossed  atomic.Int64 // bytes between sites
+	advice   atomic.Int64
+	searches atomic.Int64
+	workers  sync.WaitGroup
 }
 
 func newRig(t *testing.T, more ...cluster.Node) *rig {
@@ -74,27 +71,12 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				r.searches.Add(1)
 				return r.found.Load().(cluster.Node), nil
 			},
-			Identify: func(token string) (id pki.TokenID, err error) {
-				if pki.IsKey(token) {
-					return pki.IdentifyUserToken(token)
-				} else if token != "good" {
+			Admit: func(_ context.Context, token, desktop string) (id pki.TokenID, host cluster.Node, err error) {
+				if token != "good" || desktop != "alice" {
 					err = errors.New("not yours")
 				}
-				return id, err
+				return id, host, err
 			},
-			Admit: func(_ context.Context, _ pki.TokenID, desktop string) (host cluster.Node, err error) {
-				if desktop != "alice" {
-					err = errors.New("not yours")
-				}
-				return host, err
-			},
-			Operator: func(id pki.TokenID) Operator {
-				listed, _ := r.operators.Load(id)
-				o, _ := listed.(Operator)
-				return o
-			},
-			Opened: func(string, pki.TokenID, cluster.Node) { r.sessions.Add(1) },
-			Heard:  func(time.Time, presence.Sign) {},
 			Check: func(string, pki.TokenID) error {
 				if _, known := r.revoked.Load(node); known {
 					return pki.ErrRevoked

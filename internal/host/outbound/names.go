@@ -108,7 +108,7 @@ func first[T any](ctx context.Context, failed *sync.Map, servers []netip.AddrPor
 func (s server) connectToNames(ctx context.Context, udp bool, servers []netip.AddrPort, workers *sync.WaitGroup) (net.Conn, error) {
 	if !udp {
 		dial := func(ctx context.Context, to netip.AddrPort) (net.Conn, error) { return s.connect(ctx, false, to) }
-		return first(ctx, s.failed, servers, dial, guestnet.Abort)
+		return first(ctx, s.failed, servers, dial, abort)
 	}
 	ours, theirs := net.Pipe() // on which each write is one read
 	workers.Go(func() {

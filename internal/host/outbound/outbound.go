@@ -2,21 +2,18 @@
 //
 // A guest has no other way out. So this is where its destinations are checked, its traffic is held to
 // the uplink's schedule, and nothing is sent for a guest that lacks its lease, whatever its own processes do.
-// The sockets go to holders, which outlive the daemon and the guest's stay, and an Exchange joins each guest to its holders.
 package outbound
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/accept"
@@ -25,6 +22,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
+	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 const (
@@ -32,6 +30,9 @@ const (
 
 	// lookEvery is how often a connection that is held up asks again.
 	lookEvery = 10 * time.Millisecond
+
+	// socketBuffer bounds what the kernel sends or takes without asking the schedule or the lease.
+	socketBuffer = 256 << 10
 
 	maxRequest = 512
 )
@@ -49,8 +50,6 @@ type Config struct {
 	Allow       []config.Target  // nil means the public Internet
 	NameServers []netip.AddrPort // none means the system's
 	Log         *slog.Logger
-	Tally       *Tally    // may be nil
-	Exchange    *Exchange // nil means that guests have no holders
 
 	// Find returns the guest with an ID, if the node has it.
 	Find func(id string) (Guest, bool)
@@ -71,7 +70,29 @@ type Config struct {
 type server struct {
 	Config
 	complaints *rate.Limiter
+	flows      *tally
 	failed     *sync.Map // when each name server last did
+}
+
+// A tally counts each guest's flows. Its supervisor does too, but is the first to forget one.
+type tally struct {
+	mu     sync.Mutex
+	counts map[pool]int
+}
+
+type pool struct {
+	guest   string
+	lookups bool
+}
+
+func (t *tally) add(q guestnet.Request, change int) int {
+	p := pool{q.Guest, q.IsLookup()}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.counts[p] += change; t.counts[p] == 0 {
+		delete(t.counts, p)
+	}
+	return t.counts[p]
 }
 
 // Serve takes supervisors' requests, as package guestnet describes them, at a unix socket until ctx ends. Then it resets every connection.
@@ -79,12 +100,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if cfg.Allow == nil {
 		cfg.Allow = []config.Target{{Public: true}}
 	}
-	cfg.Tally = cmp.Or(cfg.Tally, new(Tally))
-	s := server{cfg, rate.NewLimiter(1, 10), new(sync.Map)}
-	if cfg.Exchange != nil {
-		defer cfg.Exchange.workers.Wait()
-		s.adoptHolders(ctx)
-	}
+	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[pool]int{}}, new(sync.Map)}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -102,11 +118,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	}
 }
 
-func (s server) serve(serving context.Context, stream *net.UnixConn) {
+func (s server) serve(ctx context.Context, stream *net.UnixConn) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stream.Close()
-	ctx, cancel := context.WithCancel(serving)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.Close() })
 	var q guestnet.Request
@@ -130,23 +146,14 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
 	confirm := func() error { return await(ctx, func() bool { return s.Confirm == nil || s.Confirm(ctx) }) }
-	fresh := &freshStream{UnixConn: stream, confirm: confirm}
-	if q.Line && s.Exchange != nil {
-		_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the line meets any error
-		s.serveGuest(serving, g, fresh)
-		return
-	}
 	to, err := s.destinations(ctx, q.To)
-	defer s.Tally.add(q, -1)
-	if s.Tally.add(q, 1) > guestnet.MaxFlows {
+	defer s.flows.add(q, -1)
+	if s.flows.add(q, 1) > guestnet.MaxFlows {
 		err = fmt.Errorf("it has %d already", guestnet.MaxFlows)
 	}
 	if err != nil {
 		if s.complaints.Allow() {
 			s.Log.Info("refused a guest's outward connection", "desktop", desktop, "to", q.To, "reason", err)
-		}
-		if q.Handover {
-			handOver(stream, nil)
 		}
 		return
 	}
@@ -154,14 +161,6 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 		return
 	}
 	var socket net.Conn
-	if q.Handover {
-		if socket, _ = s.connect(ctx, q.UDP, to[0]); ctx.Err() == nil {
-			handOver(stream, socket)
-		} else if socket != nil {
-			guestnet.Abort(socket)
-		}
-		return
-	}
 	if q.To == nameServer {
 		socket, err = s.connectToNames(ctx, q.UDP, to, &workers)
 	} else {
@@ -170,9 +169,10 @@ func (s server) serve(serving context.Context, stream *net.UnixConn) {
 	if err != nil {
 		return
 	}
-	reset := func() { guestnet.Abort(socket) }
+	reset := func() { abort(socket) }
 	defer context.AfterFunc(ctx, reset)()
 	_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the relay meets any error
+	fresh := &freshStream{UnixConn: stream, confirm: confirm}
 	guestnet.Relay{Request: q, Socket: socket, Stream: fresh, Abort: reset, Outer: true, Sending: sending, Received: func(size int) error {
 		return await(ctx, func() bool { return s.Uplink(desktop, true, size) })
 	}}.Run()
@@ -210,19 +210,23 @@ func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (net.C
 		network = "udp"
 	}
 	socket, err := s.Dial(ctx, network, to.String())
-	return guestnet.Outside(socket), err
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		// These fail only for a socket that is closed.
+		_, _, _ = tcp.SetLinger(0), tcp.SetReadBuffer(socketBuffer), tcp.SetWriteBuffer(socketBuffer)
+		return tcpSocket{&hangup.TCP{TCPConn: tcp}}, nil
+	}
+	return socket, err
 }
 
-// handOver answers a request for a socket, which is nil if there is none, and lets go of that.
-func handOver(stream *net.UnixConn, socket net.Conn) {
-	answer := guestnet.AppendChunk(nil, nil)
-	conn, ok := socket.(syscall.Conn)
-	if !ok {
-		_, _ = stream.Write(answer) // it fails only if nobody waits for it
-		return
+// abort closes a socket so that its peer sees an error and is sent nothing more.
+func abort(socket net.Conn) {
+	if tcp, ok := socket.(tcpSocket); ok {
+		socket = tcp.TCPConn
 	}
-	defer guestnet.Abort(socket)
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _, _, _ = stream.WriteMsgUnix(answer, unix.UnixRights(int(fd)), nil) }) // likewise
-	}
+	socket.Close()
 }
+
+// A tcpSocket is reset unless it is closed by this Close, so also when the daemon crashes.
+type tcpSocket struct{ *hangup.TCP }
+
+func (s tcpSocket) Close() error { return errors.Join(s.SetLinger(-1), s.TCPConn.Close()) }

@@ -14,7 +14,7 @@ func TestASourcesNextDaemonFindsAMissedWrite(t *testing.T) {
 	d := w.boot("alice", light())
 	source, spoil := d.host(), d.missedWrite()
 	var restart heal
-	sprung := d.trap("received Opened", nil, func(s step) { // so this attempt arrives, however long the step is held
+	sprung := d.trap("send Open", nil, func(s step) {
 		spoil(s)
 		restart = w.hit(w.KillDaemon, source)
 	})

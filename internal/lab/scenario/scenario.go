@@ -72,7 +72,6 @@ type Phase struct {
 	Churns   []Churn
 	Moves    []*Move
 	Faults   []*Fault
-	Events   []*Fault // which come at their times, whatever else is in force
 	profiles map[*Group]*profile
 }
 
@@ -138,7 +137,7 @@ const (
 	CutOneWay   Kind = "cut-one-way"
 	SlowLink    Kind = "slow-link"
 
-	// Only events have these, and only a calendar's a patch.
+	// Only a calendar's events have these.
 	PowerCut Kind = "power-cut" // every node of a site at once
 	Patch    Kind = "patch"
 )

@@ -68,8 +68,8 @@ func openDaemon(n *node) (*daemon, error) {
 		Self: d.self, Roster: d.known, Memory: int64(cmp.Or(w.room, ampleRoom)) * desktopMemory, FailoverAfter: w.failoverAfter, SnapshotEvery: w.snapshotEvery,
 		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
-		Remaining: d.remaining, Stays: d.stays, Schedule: w.schedule, Speaks: w.speaks,
-		Intact: n.witness, Adopted: adopted,
+		Remaining: d.remaining,
+		Intact:    n.witness, Adopted: adopted,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },
@@ -78,13 +78,6 @@ func openDaemon(n *node) (*daemon, error) {
 		d.agent.State().Speak(n.speaks)
 	}
 	return d, err
-}
-
-func (w *world) speaks(name cluster.Node) int {
-	if n := w.byName[name]; n != nil {
-		return n.speaks
-	}
-	return 0
 }
 
 func (d *daemon) remaining(name string) (int64, bool) {

@@ -156,6 +156,5 @@ func (d *desktop) goesBack(at *daemon) {
 		return
 	}
 	d.w.logf("world", "%s goes back", d.name)
-	d.noteDisk()
 	d.last, d.record, d.index = nil, rec, at.agent.State().Index
 }

@@ -53,7 +53,6 @@ func (m *migration) open() (err error) {
 	})
 	if err != nil {
 		a.over()
-		handle.Do(func() { s.mover.Changed(handle.Agent.State().Desktop(s.source.Record.Name)) }) // witnesses fall overdue with no change of the record
 		return fmt.Errorf("%w: %w", site.ErrStayed, err)
 	}
 	m.attempt = a
@@ -97,7 +96,6 @@ func (m *migration) freeze() error {
 		m.putOff(err)
 		return err
 	}
-	m.hush()
 	if s.mover.cfg.Site.Do(func() { paused = a.departure.Pause(m.policy.Path.MinRTT) }); !paused {
 		a.over()
 		return nil
@@ -131,7 +129,7 @@ func (m *migration) sendLastDelta(took *move.Laps) (shipment, error) {
 	}
 	took.Lap("scan")
 	defer took.Lap("encode")
-	return m.rush(m.policy.Near(), m.seal)
+	return m.rush(m.seal)
 }
 
 // seal returns the source's checksums for a last delta, or nil if the desktop may have resumed: its pages may then be newer than the sums.

@@ -14,37 +14,28 @@ import (
 type target struct {
 	site cluster.Site
 	node cluster.Node
-
-	diskOnly bool // for the off-site copy alone
 }
 
 // A goal is why a sender copies. The zero goal is none.
 type goal struct {
 	move   string // its ID; empty when copying ahead
 	since  time.Time
-	waited time.Duration // by the user, before that
-	worth  float64       // of the copy, to its keeper
-	first  bool          // of the desktop's goals, so the shadow follows this one
-	held   string        // why nothing may be sent for now
+	worth  float64 // of the copy, to its keeper
+	first  bool    // of the desktop's goals, so the shadow follows this one
+	held   string  // why nothing may be sent for now
 	asker  policy.Asker
 	roams  bool // it is a drain's move, and other sites would do
 	choosy bool // and it has not been round them all
-	ahead  bool // nobody has asked for the move
-	undoes bool // a move ahead
 
 	prospect policy.Prospect // when copying ahead
-	duty     duty
 }
 
 func (g goal) idle() bool { return g.worth == 0 || g.held != "" }
 
 // goalsOf returns where a desktop should be copied. While it is being moved, that is nowhere else.
 // While its site's moves are paused, only one whose attempt is open may go on, and the ledger opens no other.
-func goalsOf(state *ledger.State, record *ledger.Desktop, prospects []policy.Prospect, hindrance error) map[target]goal {
+func goalsOf(state *ledger.State, record *ledger.Desktop, now time.Time, link policy.Uplink) map[target]goal {
 	var held string
-	if hindrance != nil {
-		held = hindrance.Error()
-	}
 	if err := state.Pause.Err(state.Site); err != nil && record.Attempt == nil {
 		held = err.Error()
 	}
@@ -54,16 +45,15 @@ func goalsOf(state *ledger.State, record *ledger.Desktop, prospects []policy.Pro
 	if m := record.Pending(); m != nil {
 		sites := len(state.Drains[ledger.WholeSite].To)
 		roams := m.Drain > 0 && m.To != state.Site && sites > 1
-		return map[target]goal{{site: m.To, node: m.ToNode}: {
+		return map[target]goal{{m.To, m.ToNode}: {
 			move: m.ID, since: m.Requested, worth: ledger.Coming, first: true, held: held, asker: askerOf(m), roams: roams, choosy: roams && m.Drain <= sites,
-			waited: m.Waited, ahead: m.Kind.Unasked(), undoes: (*policy.Routine)(record.Travels()).Unclaimed(),
 		}}
 	}
 	if state.SlowPort(record.Host.Node) {
 		held = cmp.Or(held, "its host has a slow port")
 	}
 	goals := map[target]goal{}
-	for i, p := range prospects {
+	for i, p := range (*policy.Routine)(record.Travels()).Prospects(now, link.Scale, link.OnTime) {
 		goals[target{site: p.Site}] = goal{worth: worthOf(p), first: i == 0, held: held, prospect: p}
 	}
 	return goals

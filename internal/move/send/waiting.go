@@ -19,11 +19,6 @@ func (t *transfer) keepNeedTrue() (stop func()) {
 	ctx, cancel := context.WithCancel(t.session.Context())
 	var looking sync.WaitGroup
 	looking.Go(func() {
-		if t.sender.yields(ctx, t.goal.since, t.flow.Status) {
-			t.session.Fail(context.Canceled) // so the sender begins anew
-		}
-	})
-	looking.Go(func() {
 		var added int64
 		for began := time.Now(); clock.Sleep(ctx, policy.GaugeWindow+time.Since(began)/4) == nil; {
 			if granted(t.flow.Status()) {

@@ -18,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/move"
+	"github.com/driftdesk/driftdesk/internal/move/codec"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/standby"
 	"github.com/driftdesk/driftdesk/internal/policy"
@@ -31,10 +32,9 @@ const readChunk = 32 // pages
 type Source struct {
 	Record *ledger.Desktop // as it was early in the epoch
 
-	diskOnly bool
-	cfg      move.Config
-	ctx      context.Context
-	working  sync.WaitGroup
+	cfg     move.Config
+	ctx     context.Context
+	working sync.WaitGroup
 
 	opening  sync.Mutex
 	image    *image.Image
@@ -43,23 +43,16 @@ type Source struct {
 	shadow   *standby.Memory  // holds pages as they were last sent
 	releases []func()
 
-	indexes [protocol.Volumes]atomic.Pointer[index] // from the first round that is worth one
+	index atomic.Pointer[codec.Index] // of what receivers hold, from the first round that is worth one
 
 	scanning sync.Mutex
 	last     protocol.Trees
-
-	heating sync.RWMutex // guards heat, which a round's readers must not wait a whole scan for
-	heat    [protocol.Volumes]policy.Heat
+	heat     [protocol.Volumes]policy.Heat
 }
 
 // New returns a source that takes nothing until it is opened. Its background work ends with ctx.
 func New(ctx context.Context, cfg move.Config, record *ledger.Desktop) *Source {
 	return &Source{Record: record, cfg: cfg, ctx: ctx}
-}
-
-// OfDisk returns another source of the desktop, which leaves its process and its memory alone.
-func (s *Source) OfDisk(ctx context.Context) *Source {
-	return &Source{Record: s.Record, cfg: s.cfg, ctx: ctx, diskOnly: true}
 }
 
 // Open takes hold of the desktop, unless that has been done.
@@ -80,10 +73,6 @@ func (s *Source) Open(ctx context.Context) (err error) {
 			overlay = s.cfg.Site.Agent.Replica(s.Record.Name)
 		}
 	})
-	if s.diskOnly && overlay != nil {
-		s.overlay = overlay
-		return nil
-	}
 	errGone := errors.New("the desktop is not running at the source")
 	if overlay == nil || guest == nil && !s.Record.Stopped {
 		return errGone
@@ -101,7 +90,6 @@ func (s *Source) Open(ctx context.Context) (err error) {
 		s.shadow, s.releases = shadow, []func(){let, release}
 	}
 	s.overlay, s.guest = overlay, guest
-	s.releases = append(s.releases, func() { overlay.Store().KeepFormer(nil) })
 	return nil
 }
 
@@ -120,6 +108,7 @@ func (s *Source) Guest() *machine.Machine { return s.guest }
 func (s *Source) Hurry(on bool) {
 	if s.guest != nil {
 		s.shadow.Hurry(on)
+		s.guest.KeepScanned(on)
 	}
 }
 
@@ -134,26 +123,7 @@ func (s *Source) Hello(on cluster.Node, worth float64) protocol.Hello {
 		}
 		pairs = state.Guarded()
 	})
-	if s.diskOnly {
-		return protocol.Hello{DiskOnly: true, Sighting: r.Sighting(), Spec: r.Spec, Stopped: true, On: on, Worth: worth, Size: s.overlay.Store().Bytes()}
-	}
-	h := protocol.Hello{Pairs: pairs, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
-	if s.guest != nil {
-		h.Accelerator = s.guest.Config().Accelerator
-	}
-	return h
-}
-
-// Sample returns one of the memory as it is now, without a scan. A stopped desktop has none.
-func (s *Source) Sample() protocol.Sample {
-	if s.guest == nil {
-		return nil
-	}
-	content := make([]byte, page.Size)
-	return protocol.TakeSample(s.guest.Memory().Pages(), func(n page.Number) page.Hash {
-		_ = s.guest.Memory().Read(n, content) // a wrong sample costs only time
-		return machine.Sum(content)
-	})
+	return protocol.Hello{Pairs: pairs, Sighting: r.Sighting(), Spec: r.Spec, Stopped: r.Stopped, On: on, Worth: worth, Size: s.overlay.Store().Bytes() + r.Spec.MemoryBytes/4}
 }
 
 // Scan returns the desktop's hashes, and notes which pages keep changing unless it is in a hurry.
@@ -164,9 +134,6 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 		return now, context.Canceled
 	}
 	if s.guest != nil {
-		if !hurry {
-			s.guest.Share(s.shadow.Tree())
-		}
 		if now[protocol.Memory], err = s.guest.Scan(); err != nil {
 			return now, err
 		}
@@ -174,11 +141,8 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	if hurry {
 		return now, nil
 	}
-	s.heating.Lock()
-	defer s.heating.Unlock()
 	for v, last := range s.last {
 		if last != nil {
-			s.heat[v].Pages = last.Pages()
 			s.heat[v].Note(time.Now(), s.cfg.Scale, hashtree.Diff(last, now[v]))
 		}
 	}
@@ -186,21 +150,17 @@ func (s *Source) Scan(hurry bool) (now protocol.Trees, err error) {
 	return now, nil
 }
 
-// ScanSoon begins a scan, which leaves the next less to do. That one reports any error.
-func (s *Source) ScanSoon() { s.working.Go(func() { _, _ = s.Scan(false) }) }
-
 // Warmths calls f with the history of each of the pages.
 func (s *Source) Warmths(v protocol.Volume, numbers []page.Number, f func(page.Number, policy.Warmth)) {
-	s.heating.RLock()
-	defer s.heating.RUnlock()
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
 	for _, n := range numbers {
 		f(n, s.heat[v].Of(n))
 	}
 }
 
 // Select returns those of the pages whose history passes a test.
-func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(policy.Warmth) bool) []page.Number {
-	selected := make([]page.Number, 0, len(numbers))
+func (s *Source) Select(v protocol.Volume, numbers []page.Number, test func(policy.Warmth) bool) (selected []page.Number) {
 	s.Warmths(v, numbers, func(n page.Number, w policy.Warmth) {
 		if test(w) {
 			selected = append(selected, n)
@@ -235,7 +195,7 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 	return err
 }
 
-// Leave keeps the memory that has been audited as a standby, and in RAM for as long as that can be spared.
+// Leave keeps the memory that has been audited as a standby.
 func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {
 		hashes, content, err := s.read(ctx, protocol.Memory, numbers)
@@ -245,5 +205,5 @@ func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
 		s.shadow.Put(numbers, hashes, content)
 		page.Return(content)
 	}
-	return s.cfg.Machines.Leftovers.Keep(s.guest)
+	return nil
 }

@@ -1,11 +1,11 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,7 +35,7 @@ const (
 
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
-	accelerators = []string{"auto", "tcg", "kvm"}
+	accelerators = []string{"tcg", "kvm"}
 )
 
 // A Node is one daemon's settings. [Load] fills in every default and makes every path absolute.
@@ -49,8 +49,8 @@ type Node struct {
 	APIListen     string       `toml:"api_listen,omitempty"`     // for clients; by default DefaultAPIPort
 	FailoverAfter Duration     `toml:"failover_after,omitempty"` // how long a host may be silent before its desktops boot elsewhere
 	Memory        Size         `toml:"memory,omitempty"`         // for desktops; by default 80% of the machine's, or of its cgroup's limit
-	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, outwards
-	DownlinkMbit  Mbit         `toml:"downlink_mbit,omitempty"`  // and inwards, if that differs
+	UplinkMbit    Mbit         `toml:"uplink_mbit,omitempty"`    // the rate of the site's uplink, each way
+	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
 	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
 	KeepDeleted   Duration     `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
@@ -62,31 +62,19 @@ type Node struct {
 	LogLevel      slog.Level   `toml:"log_level,omitempty"`
 	LogFormat     string       `toml:"log_format,omitempty"` // "json", or else text
 
-	Snapshots Snapshots `toml:"snapshots,omitempty"`
-
-	// StandbyQuota caps the disk for desktops that run elsewhere, which keeps the rest free. There is none by default, since standbys give way
-	// when the disk fills, and each that is evicted makes a first visit. Set it where other programs share the file system. See journal/standby-quota.md.
-	StandbyQuota Size `toml:"standby_quota,omitempty"`
-
-	// Page has the node serve the users' page, so that they need only a browser. There is none by default, since it needs the operator's own certificate.
-	// Set it once there is one that browsers trust. See journal/users-page.md.
-	Page *Page `toml:"page,omitempty"`
-
 	// NoPreload keeps likely standbys out of spare memory. That gains up to half of the node's free memory for other uses, such as the page cache;
 	// what that is worth was not measured. It is off because loading took 1.2 s of a 1.6 s return for 2 GiB, and 5 s for 8 GiB.
 	// Turn it on where other programs share the machine's RAM. See journal/standbys.md.
 	NoPreload bool `toml:"no_preload,omitempty"`
-
-	// NoRebalance leaves desktops on the nodes that a failover or a drain has put them on. That spares each a freeze, and is off since the site
-	// may then lack the room for another failure. Turn it on to choose the time yourself, with 'site rebalance'. See journal/rebalancing.md.
-	NoRebalance bool `toml:"no_rebalance,omitempty"`
 
 	// SharedLayers are read-only folders of base layers. A node neither fetches nor stores a layer that is in one; the gain was not measured.
 	// There are none by default, since Driftdesk needs no shared storage and cannot mend such a folder.
 	// Name one where nodes share a machine or a read-only volume. journal/image-layers.md has the layers' design, and nothing on this setting.
 	SharedLayers []string `toml:"shared_layers,omitempty"`
 
-	// QEMUAccel is what virtual machines boot with: "tcg" for software emulation, "kvm", or "auto" for KVM if it works. See journal/kvm.md.
+	// QEMUAccel is "tcg" for software emulation, or "kvm", with which guests run on the processor itself. That gain was not measured.
+	// KVM is off because it has never been run, so neither its freeze nor its dirty tracking is known.
+	// Turn it on once moves have been tried with it on the site's own machines. See journal/qemu-guest.md.
 	QEMUAccel string `toml:"qemu_accel,omitempty"`
 
 	// MetricsListen serves metrics and health in plain HTTP, so that a scraper needs no token or certificate. There is no gain in speed to measure.
@@ -117,15 +105,14 @@ func Defaults() (Node, error) {
 		APIListen:     fmt.Sprint(":", DefaultAPIPort),
 		Identity:      identityDir,
 		FailoverAfter: Duration(30 * time.Second),
-		Memory:        min(memory, MemoryLimit()) / 5 * 4,
+		Memory:        min(memory, cgroupLimit(os.DirFS("/"))) / 5 * 4,
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
 		CollectAfter:  Duration(24 * time.Hour),
 		KeepDeleted:   Duration(7 * 24 * time.Hour),
-		Snapshots:     Snapshots{Every: Duration(time.Hour), Hourly: 24, Daily: 7, Weekly: 4},
 		Tracker:       "auto",
 		QEMU:          "qemu-system-x86_64",
-		QEMUAccel:     "auto",
+		QEMUAccel:     "tcg",
 		OnTime:        Duration(15 * time.Minute),
 		TimeScale:     1,
 	}, nil
@@ -178,25 +165,12 @@ func (n *Node) check() error {
 	case !slices.Contains(accelerators, n.QEMUAccel):
 		return fmt.Errorf("qemu_accel %.40q is not one of %q", n.QEMUAccel, accelerators)
 	}
-	if n.Page != nil {
-		if err := n.Page.check(); err != nil {
-			return err
-		}
-	}
 	if n.MetricsListen != "" {
 		if err := cluster.CheckAddress("metrics_listen", n.MetricsListen); err != nil {
 			return err
 		}
 	}
-	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit), CheckDownlink(n.DownlinkMbit), n.Snapshots.check())
-}
-
-// Lull returns how long a site must be calm before it rebalances by itself, or zero if it never does. In the lab that still outlasts a restart.
-func (n *Node) Lull() time.Duration {
-	if n.NoRebalance {
-		return 0
-	}
-	return max(time.Duration(float64(3*time.Minute)/cmp.Or(n.TimeScale, 1)), 10*time.Second)
+	return errors.Join(cluster.CheckAddress("listen", n.Listen), cluster.CheckAddress("api_listen", n.APIListen), CheckUplink(n.UplinkMbit))
 }
 
 // Logger returns the daemon's log. A line of JSON names its node, since it is meant to be mixed with others'.
@@ -209,19 +183,9 @@ func (n *Node) Logger(w io.Writer) *slog.Logger {
 }
 
 // CheckUplink says why no uplink can have this rate, if none can.
-func CheckUplink(mbit Mbit) error { return checkRate("uplink_mbit", mbit) }
-
-// CheckDownlink is CheckUplink for the way in, where zero means the same as the way out.
-func CheckDownlink(mbit Mbit) error {
-	if mbit == 0 {
-		return nil
-	}
-	return checkRate("downlink_mbit", mbit)
-}
-
-func checkRate(key string, mbit Mbit) error {
+func CheckUplink(mbit Mbit) error {
 	if !(mbit >= 1 && mbit <= 1e6) {
-		return fmt.Errorf("%s is %v, and must be from 1 to 1000000", key, mbit)
+		return fmt.Errorf("uplink_mbit is %v, and must be from 1 to 1000000", mbit)
 	}
 	return nil
 }
@@ -230,9 +194,6 @@ func (n *Node) resolvePaths(dir string) {
 	paths := []*string{&n.DataDir, &n.RunDir, &n.Identity, &n.Authority}
 	for i := range n.SharedLayers {
 		paths = append(paths, &n.SharedLayers[i])
-	}
-	if n.Page != nil {
-		paths = append(paths, &n.Page.Certificate, &n.Page.Key, &n.Page.Files)
 	}
 	if strings.Contains(n.QEMU, "/") {
 		paths = append(paths, &n.QEMU)

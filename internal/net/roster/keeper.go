@@ -54,8 +54,6 @@ type Keeper struct {
 	ask     func(ctx context.Context, to cluster.Node, question any) (answer any, err error)
 	signing sync.Mutex // see Signer.turn
 	matched sync.Map   // by node, its latest digest that was also this book's
-	hails   sync.Map   // by site
-	lags    sync.Map   // likewise
 
 	compared atomic.Bool // see Compare
 }

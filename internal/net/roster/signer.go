@@ -78,10 +78,8 @@ func found(site cluster.Site, nodes []cluster.Node, now Stamp) []fact {
 }
 
 func describe(o pki.Operator, now Stamp) Credential {
-	c := Credential{Stamp: now, ID: o.TokenID().Credential(), Operator: o.Name, Role: o.Role, Expires: o.Expires, Signs: o.Signs()}
-	if o.Role == pki.Admin && o.Signs() {
-		c.Key = o.Holder[:]
-	} else if o.Role == pki.Admin && o.Secret != "" {
+	c := Credential{Stamp: now, ID: o.TokenID().Credential(), Operator: o.Name, Role: o.Role, Expires: o.Expires}
+	if o.Role == pki.Admin && o.Secret != "" {
 		c.Key = o.Key().Public().(ed25519.PublicKey)
 	}
 	return c
@@ -224,7 +222,7 @@ func (s Signer) Expel(node cluster.Node, by string) error {
 	})
 }
 
-// Issue lists a token for an operator, whose Holder or Secret must be set, and returns it.
+// Issue lists a token for an operator, whose Secret must be set, and returns it.
 // It refuses if any of the operator's tokens has been revoked since the time that was seen.
 func (s Signer) Issue(o pki.Operator, by string, seen time.Time) (token string, c Credential, err error) {
 	if token, err = s.authority.Token(o); err != nil {
@@ -249,7 +247,6 @@ func (s Signer) Issue(o pki.Operator, by string, seen time.Time) (token string, 
 }
 
 // Revoke ends one of an operator's tokens, or with an empty ID, all that were issued up to the time that was seen. It returns them.
-// An empty ID also ends the role of each sign-in of that name up to then.
 func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen time.Time) (ended []Credential, err error) {
 	err = s.change(func(v *View) (all []fact, _ error) {
 		for _, c := range v.Credentials {
@@ -260,9 +257,7 @@ func (s Signer) Revoke(operator string, id pki.CredentialID, by string, seen tim
 				all = append(all, revoked{v.stampAfterAll(by), c.ID})
 			}
 		}
-		if id == "" && v.Provider != nil {
-			all = append(all, revoked{Stamp{seen, by}, signInsOf(operator)})
-		} else if len(ended) == 0 {
+		if len(ended) == 0 {
 			return nil, fmt.Errorf("such a credential of operator %s %w", operator, ErrUnknown)
 		}
 		return all, nil

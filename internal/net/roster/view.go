@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
-	"github.com/driftdesk/driftdesk/internal/net/sso"
 )
 
 // A Member is a node that has joined.
@@ -30,7 +29,6 @@ type Credential struct {
 	Role     pki.Role
 	Expires  time.Time
 	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it and it has not been used since
-	Signs    bool   `cbor:",omitempty"` // the token is a pki.Key, and Key is an admin's Holder
 }
 
 // A View is what a set of entries means. It is not changed once made.
@@ -40,9 +38,6 @@ type View struct {
 	Credentials map[pki.CredentialID]Credential
 	Revoked     map[pki.CredentialID]bool
 	revokedAt   map[pki.CredentialID]time.Time
-
-	Provider    *sso.Provider // nil without single sign-on
-	federatedAt time.Time
 
 	// Stale is closed once the book has a newer view.
 	Stale chan struct{}

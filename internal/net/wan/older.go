@@ -2,7 +2,6 @@ package wan
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,26 +20,21 @@ const (
 	silentFor = time.Minute
 )
 
-// AnyOlder reports whether some node of the roster speaks an older version than this one. Most pairs of nodes seldom talk,
-// so it asks all that are not known to be up to date. One that is silent counts as it was last heard,
-// and not at all if it never was, since it may never return.
+// AnyOlder reports whether some node of the roster answers in an older version than this one. Most pairs of nodes seldom talk,
+// so it asks all that are not known to be up to date. One that is silent does not count, since it may never return.
 func (t *Transport) AnyOlder(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
 	defer cancel()
 	var older atomic.Bool
-	var doubtful []cluster.Node
 	var asking errgroup.Group
 	asking.SetLimit(surveyAtOnce)
 	for _, site := range t.config.Roster.Sites() {
 		for _, node := range t.config.Roster.Nodes(site) {
-			if t.Speaks(node) >= t.version {
-				continue
-			}
-			if doubtful = append(doubtful, node); t.silent.lately(node) {
+			if t.Speaks(node) >= t.version || t.silent.lately(node) {
 				continue
 			}
 			asking.Go(func() error {
-				if version := t.askVersion(ctx, node); t.isOlder(version) {
+				if version := t.askVersion(ctx, node); version != 0 && version < t.version {
 					older.Store(true)
 					cancel()
 				} else if version == 0 && !older.Load() {
@@ -51,12 +45,7 @@ func (t *Transport) AnyOlder(ctx context.Context) bool {
 		}
 	}
 	_ = asking.Wait() // none fails
-	return older.Load() || slices.ContainsFunc(doubtful, func(node cluster.Node) bool { return t.isOlder(t.Speaks(node)) })
-}
-
-// isOlder leaves out a version that is unknown, or too old to talk to.
-func (t *Transport) isOlder(version int) bool {
-	return version < t.version && Compatible(t.version, version)
+	return older.Load()
 }
 
 // silentNodes has when each last failed to answer a survey.

@@ -17,15 +17,3 @@ func TestANodeFindsAnOlderOneThatItHasNeverHeardFrom(t *testing.T) {
 		}, patience, surveyWithin/10, "beside version %d", version)
 	}
 }
-
-func TestAnOlderNodeStillCountsOnceItIsSilent(t *testing.T) {
-	self := newTestbed(t, "a").start("a/1")
-	gone, err := self.peer("a/2")
-	require.NoError(t, err)
-	require.NoError(t, self.heard(gone, Version-1))
-	require.True(t, self.AnyOlder(t.Context()), "as it fails to answer")
-	require.True(t, self.AnyOlder(t.Context()), "while surveys leave it out")
-
-	require.NoError(t, self.heard(gone, Version))
-	require.False(t, self.AnyOlder(t.Context()), "once it has been upgraded")
-}

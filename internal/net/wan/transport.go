@@ -80,7 +80,6 @@ type Transport struct {
 	stall     time.Duration        // see stallAfter
 	began     time.Time
 	warnings  rate.Sometimes
-	wanKnocks *rate.Limiter
 	silent    silentNodes
 
 	ctx     context.Context // ends when Run stops
@@ -116,7 +115,6 @@ func newTransport(config Config, tcp *net.TCPListener, udp *net.UDPConn) (*Trans
 		strangers: places.New[string](maxStrangers+1, maxStrangers),
 		unknown:   make(chan netip.AddrPort, 1),
 		warnings:  rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		wanKnocks: rate.NewLimiter(wanKnocksEachSecond, wanKnocksAtOnce),
 		peers:     map[cluster.Node]*peer{},
 		handlers:  map[string]handler{},
 	}

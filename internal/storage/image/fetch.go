@@ -1,7 +1,6 @@
 package image
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,9 +32,7 @@ func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[c
 		return err
 	}
 	defer h.fetching.Release(1)
-	err := l.verify(ctx, h, false)
-	damage, corrupt := errors.AsType[*CorruptError](err)
-	if !corrupt && !is[*MissingError](err) {
+	if err := l.verify(ctx, h, false); !is[*MissingError](err) && !is[*CorruptError](err) {
 		return err
 	}
 	r, err := l.startRepair(name)
@@ -52,15 +49,8 @@ func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[c
 	if err := l.publish(r.file, name); err != nil {
 		return fmt.Errorf("fetch layer %s: %w", name, err)
 	}
-	err = l.verify(ctx, h, true)
-	if told := l.repaired.Load(); corrupt && told != nil && !is[*CorruptError](err) { // also if ctx has just ended
-		(*told)(damage)
-	}
-	return err
+	return l.verify(ctx, h, true)
 }
-
-// OnRepair names whom Ensure tells of the damage that it has mended, whoever found that.
-func (l *Library) OnRepair(tell func(*CorruptError)) { l.repaired.Store(&tell) }
 
 // A repair brings a file, in whatever state, to be a layer. It writes a block only
 // once it is checked, so it is safe under readers, and can be cut short at any point.
@@ -215,36 +205,21 @@ func (r *repair) receiveIndex(answer *chunkReader) error {
 
 // receiveBlocks takes spans, a copy of the start of r.wanted, and strikes off each chunk once written.
 func (r *repair) receiveBlocks(answer *chunkReader, spans []layer.Span) error {
-	chunks := newRelay(chunksAtOnce())
 	for _, span := range spans {
 		for offset, length := range spanPieces(span) {
 			chunk, err := answer.next(length)
-			if err == nil {
-				chunk := append(page.Borrow(length / page.Size)[:0], chunk...)
-				err = chunks.add(func(turn func() error) error { return r.keep(offset, chunk, turn) })
-			}
 			if err != nil {
-				return cmp.Or(chunks.finish(), err)
+				return err
 			}
+			if r.indexed.Match(int(offset/page.Size), chunk) != nil {
+				return errors.New("it sent a block that does not match its hash")
+			}
+			if _, err := r.writer.WriteAt(chunk, offset); err != nil {
+				return err
+			}
+			r.wanted[0].First += uint32(length / page.Size)
+			r.wanted[0].Count -= uint32(length / page.Size)
 		}
-	}
-	return chunks.finish()
-}
-
-// keep checks a borrowed chunk, and writes it in its turn. By then it is the first that is wanted.
-func (r *repair) keep(offset int64, chunk []byte, turn func() error) error {
-	defer page.Return(chunk)
-	if r.indexed.Match(int(offset/page.Size), chunk) != nil {
-		return errors.New("it sent a block that does not match its hash")
-	}
-	if err := turn(); err != nil {
-		return err
-	}
-	if _, err := r.writer.WriteAt(chunk, offset); err != nil {
-		return err
-	}
-	next, count := &r.wanted[0], uint32(len(chunk)/page.Size)
-	if next.First, next.Count = next.First+count, next.Count-count; next.Count == 0 {
 		r.wanted = r.wanted[1:]
 	}
 	return nil

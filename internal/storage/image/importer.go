@@ -1,12 +1,15 @@
 package image
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
@@ -29,7 +32,11 @@ type Importer struct {
 	next    int64  // the least offset that Write accepts
 	filling *batch // may be nil
 
-	relay *relay // hashes batches at once, and stores them in turn
+	// Batches are hashed at once and stored in turn: each waits for the one before.
+	workers errgroup.Group
+	stored  chan struct{} // closed once the last batch has had its turn
+	failed  context.Context
+	fail    context.CancelCauseFunc
 
 	// These belong to the batch whose turn it is.
 	writer  *layer.Writer
@@ -40,7 +47,7 @@ type Importer struct {
 type batch struct {
 	count   int
 	numbers [batchBlocks]page.Number
-	hashes  []page.Hash
+	hashes  [batchBlocks]page.Hash
 	data    [batchBlocks * page.Size]byte
 }
 
@@ -69,7 +76,10 @@ func (l *Library) Import(size int64, parent []page.Hash) (*Importer, error) {
 		return nil, err
 	}
 	m.writer = layer.NewWriter(&steadyWriter{file: m.file, room: l.room}, pages, top)
-	m.relay = newRelay(min(runtime.GOMAXPROCS(0), 8) + 1)
+	m.workers.SetLimit(min(runtime.GOMAXPROCS(0), 8) + 1)
+	m.failed, m.fail = context.WithCancelCause(context.Background())
+	m.stored = make(chan struct{})
+	close(m.stored)
 	return m, nil
 }
 
@@ -92,7 +102,7 @@ func (m *Importer) Write(offset int64, data []byte) error {
 		m.add(page.Number(m.next/page.Size), block)
 		m.next += page.Size
 	}
-	return m.relay.err()
+	return context.Cause(m.failed)
 }
 
 func (m *Importer) add(n page.Number, content []byte) {
@@ -113,15 +123,21 @@ func (m *Importer) add(n page.Number, content []byte) {
 }
 
 func (m *Importer) flush() {
-	b := m.filling
-	m.filling = nil
-	_ = m.relay.add(func(turn func() error) error { // Write or Commit reports it
+	b, turn, stored := m.filling, m.stored, make(chan struct{})
+	m.filling, m.stored = nil, stored
+	m.workers.Go(func() error {
 		defer batches.Put(b)
-		b.hashes = page.SumAll(b.data[:b.count*page.Size])
-		if err := turn(); err != nil {
-			return err
+		defer close(stored)
+		for i := range b.count {
+			b.hashes[i] = page.Sum(page.At(b.data[:], i))
 		}
-		return m.store(b)
+		<-turn
+		if m.failed.Err() == nil {
+			if err := m.store(b); err != nil {
+				m.fail(err)
+			}
+		}
+		return context.Cause(m.failed)
 	})
 }
 
@@ -172,7 +188,7 @@ func (m *Importer) Commit() ([]page.Hash, error) {
 	if m.filling != nil {
 		m.flush()
 	}
-	if err := m.relay.finish(); err != nil {
+	if err := m.workers.Wait(); err != nil {
 		return nil, err
 	}
 	if err := m.zeroUpTo(layer.End); err != nil {
@@ -197,8 +213,8 @@ func (m *Importer) Abort() {
 	if m.file == nil {
 		return
 	}
-	m.relay.fail(errImportOver)
-	_ = m.relay.finish()
+	m.fail(errImportOver)
+	_ = m.workers.Wait()
 	m.file.Close()
 	_ = os.Remove(m.file.Name()) // or else the next OpenLibrary does
 	m.file, m.writer = nil, nil

@@ -39,8 +39,6 @@ func LayerPath(dir string, name page.Hash) string {
 
 // A Library is the set of layers that a node holds. It is safe for concurrent use.
 type Library struct {
-	repaired atomic.Pointer[func(*CorruptError)]
-
 	room Room
 	dir  string
 	dirs []string // dir, then the shared folders
@@ -54,7 +52,7 @@ type Library struct {
 type handle struct {
 	name    page.Hash
 	waiters atomic.Int32 // callers that are not Unhurried
-	rotten  atomic.Bool  // the last check found the layer corrupt, or a reader has since
+	rotten  atomic.Bool  // the last check found the layer corrupt
 
 	// The library's lock guards these.
 	holds    int
@@ -116,23 +114,6 @@ func (l *Library) Has(name page.Hash) bool {
 
 // Lacks reports, without reading anything, whether there is no file for the layer or the last check found it corrupt.
 func (l *Library) Lacks(name page.Hash) bool { return !l.Has(name) || l.handle(name).rotten.Load() }
-
-// Layer returns a layer by itself, or nil if the node has no copy that is thought to be good. It reads no block.
-// A copy in which a reader has met damage counts as corrupt from then on, until it has been checked.
-func (l *Library) Layer(name page.Hash) *layer.File {
-	if l.Lacks(name) {
-		return nil
-	}
-	h := l.handle(name)
-	file, err := l.load(h, false)
-	if is[*CorruptError](err) {
-		h.rotten.Store(true)
-	}
-	if h.rotten.Load() {
-		return nil
-	}
-	return file
-}
 
 // Bytes returns the size of a layer's file, or zero if there is none.
 func (l *Library) Bytes(name page.Hash) int64 {
@@ -241,9 +222,6 @@ func (l *Library) load(h *handle, reopen bool) (*layer.File, error) {
 		return nil, err
 	}
 	file := h.file.Load()
-	if file != nil && file.Rotten() {
-		h.rotten.Store(true)
-	}
 	if reopen || file == nil || file.Changed(info) {
 		if file, err = layer.Open(path, h.name); err != nil {
 			return nil, err

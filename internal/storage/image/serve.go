@@ -1,12 +1,12 @@
 package image
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
@@ -14,7 +14,6 @@ import (
 
 // Serve answers one request from another node's Ensure, and closes conn. It sends
 // only blocks that match their hashes. Being asked for a missing layer is no error.
-// It asks a conn that is a Line whether to compress.
 func (l *Library) Serve(ctx context.Context, conn net.Conn) error {
 	return converse(ctx, conn, func() error {
 		err := l.answer(conn)
@@ -43,44 +42,48 @@ func (l *Library) answer(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	out, err := newChunkWriter(conn)
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(chunkSize), zstd.WithEncoderCRC(false))
 	if err != nil {
 		return err
 	}
-	if len(spans) == 0 {
-		err = emitIndex(file, out)
-	} else {
-		err = emitBlocks(file, spans, out)
+	var packed []byte
+	emit := func(chunk []byte) error {
+		packed = encoder.EncodeAll(chunk, packed[:0])
+		return send(conn, chunkHeader{Length: uint32(len(packed))}, packed)
 	}
-	return cmp.Or(out.finish(), err)
+	if len(spans) == 0 {
+		return emitIndex(file, emit)
+	}
+	return emitBlocks(file, spans, emit)
 }
 
-func emitIndex(file *layer.File, out *chunkWriter) error {
-	index := io.MultiReader(bytes.NewReader(le.AppendUint32(nil, uint32(file.Blocks()))), file.Index())
-	emit := func(length int) error {
-		chunk := make([]byte, length)
-		_, err := io.ReadFull(index, chunk)
-		return out.emit(func([]byte) ([]byte, error) { return chunk, err })
+func emitIndex(file *layer.File, emit func([]byte) error) error {
+	if err := emit(le.AppendUint32(nil, uint32(file.Blocks()))); err != nil {
+		return err
 	}
-	err := emit(4)
+	index, buf := file.Index(), make([]byte, chunkSize)
 	for _, length := range indexPieces(file.Blocks()) {
-		if err == nil {
-			err = emit(length)
+		if _, err := io.ReadFull(index, buf[:length]); err != nil {
+			return err
+		}
+		if err := emit(buf[:length]); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
-func emitBlocks(file *layer.File, spans []layer.Span, out *chunkWriter) error {
+func emitBlocks(file *layer.File, spans []layer.Span, emit func([]byte) error) error {
+	buf := make([]byte, chunkSize)
 	for _, span := range spans {
 		if end := int(span.First) + int(span.Count); end > file.Blocks() {
 			return fmt.Errorf("asked for blocks up to %d of a layer that has %d", end, file.Blocks())
 		}
 		for offset, length := range spanPieces(span) {
-			read := func(room []byte) ([]byte, error) {
-				return room[:length], file.ReadSlots(int(offset/page.Size), room[:length])
+			if err := file.ReadSlots(int(offset/page.Size), buf[:length]); err != nil {
+				return err
 			}
-			if err := out.emit(read); err != nil {
+			if err := emit(buf[:length]); err != nil {
 				return err
 			}
 		}

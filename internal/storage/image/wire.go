@@ -32,8 +32,6 @@ const (
 	chunkSize = 256 << 10
 	maxPacked = chunkSize + 1<<10
 
-	chunkHeaderSize = 5
-
 	// stallTimeout bounds the wait for one request or chunk.
 	stallTimeout = time.Minute
 )
@@ -97,12 +95,8 @@ func send(conn net.Conn, values ...any) error {
 			return err
 		}
 	}
-	return write(conn, message.Bytes())
-}
-
-func write(conn net.Conn, message []byte) error {
 	_ = conn.SetDeadline(time.Now().Add(stallTimeout)) // fails only if the write will
-	_, err := conn.Write(message)
+	_, err := message.WriteTo(conn)
 	return err
 }
 

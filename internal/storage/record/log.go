@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
-	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
@@ -20,7 +20,8 @@ const (
 )
 
 var (
-	zeros [maxRunway]byte
+	zeros   [maxRunway]byte
+	buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 	errSealed = errors.New("the log is sealed")
 )
@@ -55,20 +56,16 @@ func (l *Log) Append(head []byte, body ...[]byte) error {
 	if l.refusal != nil {
 		return l.refusal
 	}
-	size := Overhead + len(head)
-	for _, part := range body {
-		size += len(part)
-	}
-	room := page.Borrow(page.Count(int64(min(size, MaxSize)))) // by size, or small records would keep large buffers alive
-	defer page.Return(room)
-	record, err := appendRecord(room[:0], head, body...)
-	if err != nil {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	var err error
+	if *buffer, err = appendRecord((*buffer)[:0], head, body...); err != nil {
 		return err
 	}
-	if _, err := l.file.WriteAt(record, l.end); err != nil {
+	if _, err := l.file.WriteAt(*buffer, l.end); err != nil {
 		return l.fail(err)
 	}
-	l.end += int64(len(record))
+	l.end += int64(len(*buffer))
 	l.size = max(l.size, l.end)
 	return nil
 }

@@ -2,6 +2,7 @@ package lan
 
 import (
 	"net/netip"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // A client that goes without a word leaves the guest's programs waiting for its data. So the LAN knows the connections on which
-// a client has yet to end that, and has them reset in the same way as the outward ones whose holder has gone.
+// a client has yet to end that, and has them reset in the same way as the outward ones that a move leaves behind.
 
 // trackInward follows a packet that the guest sends to a client.
 func (l *LAN) trackInward(ip header.IPv4) {
@@ -40,7 +41,7 @@ func (l *LAN) strand(address netip.Addr) {
 	for f, at := range l.inward {
 		if f.remote == address.As4() {
 			delete(l.inward, f)
-			l.outward.reset(f, at)
+			l.outward.left[f], l.outward.probes, l.outward.probed = at, 0, time.Time{}
 		}
 	}
 }

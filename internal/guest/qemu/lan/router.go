@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -30,30 +31,17 @@ const (
 	keepAlive = time.Minute
 )
 
-// ErrUndecided makes a Router ignore a flow's first packet, which the guest will send again, where another error makes it refuse the flow.
-var ErrUndecided = errors.New("the flow cannot be opened from here just now")
-
-// A Router answers as every address outside the guest, and continues each flow on a stream for a guestnet.Relay. It opens no socket to the outside itself.
-type Router struct {
+// A router answers as every address outside the guest, and has the daemon continue each connection. It opens no socket to the outside itself.
+type router struct {
 	*guestnet.Stack
-	open    func(guestnet.Flow) (net.Conn, error)
-	wake    func()
-	opening sync.Map            // the TCP flows that have no endpoint yet
+	cfg     Config
 	room    *semaphore.Weighted // of flows
 	lookups *semaphore.Weighted // likewise
 	putting sync.Mutex          // see expiringFlow
 	refused sync.Map            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
 }
 
-// newRouter returns a supervisor's own, whose flows its daemon continues.
-func newRouter(cfg Config) (*Router, error) {
-	return NewRouter(cfg.Wake, func(f guestnet.Flow) (net.Conn, error) {
-		return ask(cfg.Daemon, guestnet.Request{Guest: cfg.Guest, UDP: f.UDP(), To: f.To()})
-	})
-}
-
-// NewRouter calls wake when it has a packet for the guest, and open for each new flow, both from any goroutine.
-func NewRouter(wake func(), open func(guestnet.Flow) (net.Conn, error)) (*Router, error) {
+func newRouter(cfg Config) (*router, error) {
 	s, err := guestnet.NewStack(guestnet.Router, routerBuffer)
 	if err != nil {
 		return nil, err
@@ -65,7 +53,7 @@ func NewRouter(wake func(), open func(guestnet.Flow) (net.Conn, error)) (*Router
 	if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))); err != nil {
 		return nil, errors.New(err.String())
 	}
-	r := &Router{Stack: s, open: open, wake: wake, room: semaphore.NewWeighted(guestnet.MaxFlows), lookups: semaphore.NewWeighted(guestnet.MaxFlows)}
+	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows), lookups: semaphore.NewWeighted(guestnet.MaxFlows)}
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.Stack, routerBuffer, guestnet.MaxFlows, r.forwardTCP).HandlePacket)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, r.forwardUDP)
 	s.Link.AddNotify(r)
@@ -73,10 +61,10 @@ func NewRouter(wake func(), open func(guestnet.Flow) (net.Conn, error)) (*Router
 }
 
 // WriteNotify is called by the stack when it has a packet for the guest.
-func (r *Router) WriteNotify() { r.wake() }
+func (r *router) WriteNotify() { r.cfg.Wake() }
 
-// Route takes a packet from the guest. It drops multicasts and broadcasts, and pings for the outside, which the stack would answer itself.
-func (r *Router) Route(ip header.IPv4) {
+// put drops multicasts and broadcasts, and pings for the outside, which the stack would answer itself.
+func (r *router) put(ip header.IPv4) {
 	to := guestnet.Addr(ip.DestinationAddress())
 	if to.IsMulticast() || ip.DestinationAddress() == header.IPv4Broadcast || ip.TransportProtocol() == header.ICMPv4ProtocolNumber && to != guestnet.Router {
 		return
@@ -88,44 +76,40 @@ func (r *Router) Route(ip header.IPv4) {
 	r.Put(ip)
 }
 
-func flowOf(id stack.TransportEndpointID, protocol tcpip.TransportProtocolNumber) guestnet.Flow {
-	return guestnet.Flow{Remote: id.LocalAddress.As4(), RemotePort: id.LocalPort, GuestPort: id.RemotePort, Protocol: uint8(protocol)}
+func (r *router) request(id stack.TransportEndpointID, udp bool) guestnet.Request {
+	return guestnet.Request{Guest: r.cfg.Guest, UDP: udp, To: netip.AddrPortFrom(guestnet.Addr(id.LocalAddress), id.LocalPort)}
 }
 
-// ask returns a stream to a daemon once that has granted the request, and io.EOF if it hangs up.
-func ask(daemon string, q guestnet.Request) (net.Conn, error) {
-	stream, err := socket.Dial(context.Background(), daemon)
+// ask returns a stream to the daemon once that has connected, or nil.
+func (r *router) ask(q guestnet.Request) net.Conn {
+	stream, err := socket.Dial(context.Background(), r.cfg.Daemon)
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	if _, err = stream.Write(guestnet.AppendChunk(nil, wire.Append(nil, q))); err == nil {
 		_, err = guestnet.ReadChunk(stream, make([]byte, guestnet.ChunkHead))
 	}
 	if err != nil {
 		stream.Close()
-		return nil, err
+		return nil
 	}
-	return stream, nil
+	return stream
 }
 
 // forwardTCP answers the guest's SYN only once the far end has answered the daemon's. It has a goroutine of its own.
-func (r *Router) forwardTCP(syn *tcp.ForwarderRequest) {
-	if !r.room.TryAcquire(1) {
-		syn.Complete(true)
-		return
+func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
+	q := r.request(syn.ID(), false)
+	var stream net.Conn
+	if r.room.TryAcquire(1) {
+		defer r.room.Release(1)
+		stream = r.ask(q)
 	}
-	defer r.room.Release(1)
-	f := flowOf(syn.ID(), tcp.ProtocolNumber)
-	r.opening.Store(f, nil)
-	stream, failure := r.open(f)
-	if failure != nil {
-		r.opening.Delete(f)
-		syn.Complete(!errors.Is(failure, ErrUndecided))
+	if stream == nil {
+		syn.Complete(true)
 		return
 	}
 	var events waiter.Queue
 	endpoint, err := syn.CreateEndpoint(&events)
-	r.opening.Delete(f)
 	if syn.Complete(err != nil); err != nil {
 		stream.Close()
 		return
@@ -135,13 +119,12 @@ func (r *Router) forwardTCP(syn *tcp.ForwarderRequest) {
 	conn := guestnet.NewConn(&events, endpoint)
 	lost, stop := conn.Watch()
 	defer stop()
-	guestnet.Relay{Socket: conn, Stream: stream, Abort: conn.Reset, Lost: lost}.Run()
+	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset, Lost: lost}.Run()
 }
 
 // forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.
-func (r *Router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
-	f := flowOf(id, udp.ProtocolNumber)
-	q, room := guestnet.Request{UDP: true, To: f.To()}, r.room
+func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
+	q, room := r.request(id, true), r.room
 	if q.IsLookup() {
 		room = r.lookups
 	}
@@ -158,15 +141,12 @@ func (r *Router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuf
 			return
 		}
 		conn := gonet.NewUDPConn(&events, endpoint)
-		stream, failure := r.open(f)
-		if failure == nil {
+		if stream := r.ask(q); stream != nil {
 			socket := expiringFlow{conn, &r.putting, func() bool { return endpoint.Readiness(waiter.ReadableEvents) != 0 }}
 			guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: func() { conn.Close() }}.Run()
 			return
 		}
-		if conn.Close(); errors.Is(failure, ErrUndecided) {
-			return
-		}
+		conn.Close()
 		r.refused.Store(id, nil)
 		defer r.refused.Delete(id)
 		r.Put(again.Flatten())
@@ -174,16 +154,12 @@ func (r *Router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuf
 	return true
 }
 
-// Flows returns those that the guest may believe to be open.
-func (r *Router) Flows() map[guestnet.Flow]bool {
-	flows := map[guestnet.Flow]bool{}
-	for f := range r.opening.Range { // first, since they go from there to the stack
-		flows[f.(guestnet.Flow)] = true
-	}
+// flows returns the TCP connections that the guest may believe to be open.
+func (r *router) flows() (flows []flow) {
 	for _, e := range r.RegisteredEndpoints() {
-		if conn, ok := e.(*tcp.Endpoint); !ok || conn.EndpointState() != tcp.StateTimeWait {
-			info := e.(tcpip.Endpoint).Info().(*stack.TransportEndpointInfo)
-			flows[flowOf(info.ID, info.TransProto)] = true
+		if e, ok := e.(*tcp.Endpoint); ok && e.EndpointState() != tcp.StateTimeWait {
+			id := e.Info().(*stack.TransportEndpointInfo).ID
+			flows = append(flows, flow{id.LocalAddress.As4(), id.LocalPort, id.RemotePort})
 		}
 	}
 	return flows

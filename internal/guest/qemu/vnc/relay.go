@@ -6,24 +6,20 @@
 package vnc
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 // settleWithin bounds the wait for the server to read its input.
 const settleWithin = 20 * time.Millisecond
-
-// mostShown bounds the viewers that are sent pictures at once, since each costs two copies of the screen.
-const mostShown = 12
 
 // A Conn is a viewer's connection, as a session.Conn is during its turn.
 type Conn interface {
@@ -42,16 +38,9 @@ type Relay struct {
 	// OffersNoPositions keeps viewers to symbols, unless they have had the offer already.
 	OffersNoPositions bool
 
-	// With an Agent, viewers share the guest's clipboard and can size its screen. Both are nil for a guest that has no port for one.
-	Agent     *vdagent.Agent
-	Transfers *Transfers
-
 	dial  func() (*net.UnixConn, error)
 	feeds map[uint64]*feed
 	locks lockKeeper
-
-	typeahead typeahead
-	cold      coldGuest
 
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
 	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
@@ -63,9 +52,7 @@ type Relay struct {
 
 // NewRelay returns a relay that has no viewers.
 func NewRelay(locks *Locks, dial func() (*net.UnixConn, error)) *Relay {
-	r := &Relay{dial: dial, feeds: map[uint64]*feed{}, locks: lockKeeper{Locks: locks}}
-	r.typeahead.add() // an arriving guest may have brought keys that it has not read
-	return r
+	return &Relay{dial: dial, feeds: map[uint64]*feed{}, locks: lockKeeper{Locks: locks}}
 }
 
 // Serve does what can be done for a viewer without waiting.
@@ -95,16 +82,6 @@ func (r *Relay) Sweep() {
 	r.leaving = slices.DeleteFunc(r.leaving, (*feed).leave)
 	r.left += before - len(r.leaving)
 	r.line.Round()
-	r.abandonCuts()
-}
-
-func (r *Relay) shown() (viewers int) {
-	for _, f := range r.feeds {
-		if f.asked {
-			viewers++
-		}
-	}
-	return viewers
 }
 
 func (r *Relay) drop(id uint64) {
@@ -118,7 +95,7 @@ func (r *Relay) drop(id uint64) {
 // that would repeat: another QEMU would ignore their release, not having seen them pressed.
 func (r *Relay) Settle() {
 	deadline := time.Now().Add(settleWithin)
-	for _, f := range r.allFeeds() {
+	for _, f := range slices.AppendSeq(slices.Clone(r.leaving), maps.Values(r.feeds)) {
 		for f.releaseKeys(); f.unread() > 0 && time.Now().Before(deadline); {
 			time.Sleep(settleWithin / 100)
 		}
@@ -136,10 +113,8 @@ func (r *Relay) connect(s *state) (*feed, error) {
 		if err != nil {
 			return nil, err
 		}
-		f, s.Feed = newFeed(conn, s), cmp.Or(s.Feed, rand.Uint64()|1)
-		if r.feeds[s.Feed] = f; r.Agent != nil {
-			f.notified = r.Transfers.told
-		}
+		f, s.Feed = newFeed(conn, s.Format, s.ZRLE), rand.Uint64()|1
+		r.feeds[s.Feed] = f
 	}
 	if f.pressedAt != r.left && len(r.leaving) == 0 { // the server is new, or has lifted the keys
 		f.pressedAt = r.left

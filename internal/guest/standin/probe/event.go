@@ -34,7 +34,10 @@ type Process struct {
 	Guest   string       // its guest ID, which no other process has
 	Node    cluster.Node // from NodeVariable
 	PID     int
-	Boot    string // its machine's boot ID, which Dial sets
+
+	// Dial sets these.
+	Boot    string // its machine's boot ID
+	Dialled clock.Time
 }
 
 // A Kind says what an Event reports, and so which of its fields are set besides At and Epoch.

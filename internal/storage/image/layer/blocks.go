@@ -3,8 +3,8 @@ package layer
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,55 +55,44 @@ func (f *File) readRun(first page.Number, dst []byte) (count int, held bool, err
 			break
 		}
 	}
-	if err := f.readAt(slot, dst[:count*page.Size]); err != nil {
-		return count, true, err
-	}
-	return count, true, f.check(slot, count, func(i int, e Entry) bool { return e.hasCRC(page.At(dst, i)) })
+	return count, true, f.readSlots(slot, dst[:count*page.Size], Entry.hasCRC)
 }
 
 // ReadSlots fills dst with the checked content of the slots from first on, which must exist.
 func (f *File) ReadSlots(first int, dst []byte) error {
-	return f.use(func() error {
-		if err := f.readAt(first, dst); err != nil {
-			return err
-		}
-		return f.match(first, dst)
-	})
+	return f.use(func() error { return f.readSlots(first, dst, Entry.hasHash) })
 }
 
 // Match checks data against the hashes of the slots from first on, which must exist.
 func (f *File) Match(first int, data []byte) error {
-	return f.guard(func() error { return f.match(first, data) })
+	return f.guard(func() error { return f.match(first, data, Entry.hasHash) })
 }
 
-func (e Entry) hasCRC(block []byte) bool { return record.Checksum(block) == e.crc }
+func (e Entry) hasHash(block []byte) bool { return page.Sum(block) == e.Hash }
+func (e Entry) hasCRC(block []byte) bool  { return record.Checksum(block) == e.crc }
 
 // reads are those of all layers, which may be on other disks than the replicas, and than each other.
 var reads = vfs.NewBound(64, 16)
 
-func (f *File) readAt(slot int, dst []byte) error {
-	defer reads.Enter(f.file.Name())()
-	if _, err := f.file.ReadAt(dst, Offset(slot)); err != nil {
-		return fmt.Errorf("read at offset %d: %w", Offset(slot), err)
+func (f *File) readSlots(first int, dst []byte, good func(Entry, []byte) bool) error {
+	leave := reads.Enter(f.file.Name())
+	_, err := f.file.ReadAt(dst, Offset(first))
+	if leave(); err != nil {
+		return fmt.Errorf("read at offset %d: %w", Offset(first), err)
 	}
-	return nil
+	return f.match(first, dst, good)
 }
 
-func (f *File) match(first int, data []byte) error {
-	hashes := page.SumAll(data)
-	return f.check(first, len(hashes), func(i int, e Entry) bool { return hashes[i] == e.Hash })
-}
-
-// check asks whether each of a run of slots is good, by its index in the run.
-func (f *File) check(first, count int, good func(int, Entry) bool) error {
-	for i := range count {
-		e, err := f.entry(first + i)
+func (f *File) match(slot int, data []byte, good func(Entry, []byte) bool) error {
+	for block := range slices.Chunk(data, page.Size) {
+		e, err := f.entry(slot)
 		if err != nil {
 			return err
 		}
-		if !good(i, e) {
+		if !good(e, block) {
 			return fmt.Errorf("block %d does not match its hash", e.Number)
 		}
+		slot++
 	}
 	return nil
 }
@@ -113,9 +102,6 @@ const (
 
 	// scanCores leaves the rest to the desktops, which go on running while a restarted daemon checks every layer.
 	scanCores = 2
-
-	// A check that is awaited takes up to half of the cores while they are idle, and looks again after so many runs of slots.
-	scanRuns = 64
 )
 
 var scanning = parallel.Chore{Crowd: 0.75, LongestRest: 20 * time.Millisecond}
@@ -123,27 +109,24 @@ var scanning = parallel.Chore{Crowd: 0.75, LongestRest: 20 * time.Millisecond}
 // Damaged reads every block, and returns in order the slots that
 // are wrong or unreadable. It fails only if ctx ends. It gives way on a busy machine unless it is awaited.
 func (f *File) Damaged(ctx context.Context, awaited func() bool) ([]Span, error) {
+	buffers := sync.Pool{New: func() any { return new([scanSlots * page.Size]byte) }}
 	found := make([][]Span, (f.Blocks()+scanSlots-1)/scanSlots)
-	for from := 0; from < len(found); from += scanRuns {
-		var scanners errgroup.Group
-		if scanners.SetLimit(scanCores); from > 0 && awaited() && parallel.Idle() {
-			scanners.SetLimit(max(scanCores, runtime.GOMAXPROCS(0)/2))
-		}
-		for i := from; i < min(from+scanRuns, len(found)) && ctx.Err() == nil; i++ {
-			scanners.Go(func() error {
-				if !awaited() {
-					defer pace.Begin().End()
-					defer scanning.Rest(time.Now())
-				}
-				first := i * scanSlots
-				buf := page.Borrow(min(scanSlots, f.Blocks()-first))
-				defer page.Return(buf)
-				found[i] = f.scan(first, buf)
-				return nil
-			})
-		}
-		_ = scanners.Wait()
+	var scanners errgroup.Group
+	scanners.SetLimit(scanCores)
+	for i := 0; i < len(found) && ctx.Err() == nil; i++ {
+		scanners.Go(func() error {
+			if !awaited() {
+				defer pace.Begin().End()
+				defer scanning.Rest(time.Now())
+			}
+			buf := buffers.Get().(*[scanSlots * page.Size]byte)
+			defer buffers.Put(buf)
+			first := i * scanSlots
+			found[i] = f.scan(first, buf[:min(scanSlots, f.Blocks()-first)*page.Size])
+			return nil
+		})
 	}
+	_ = scanners.Wait()
 	var spans []Span
 	for _, s := range slices.Concat(found...) {
 		spans = extend(spans, s)
@@ -151,34 +134,20 @@ func (f *File) Damaged(ctx context.Context, awaited func() bool) ([]Span, error)
 	return spans, context.Cause(ctx)
 }
 
-// scan reads a run of slots at once, and one by one only if the disk fails to.
+// scan reads a run of slots at once, and one by one only if that fails.
 func (f *File) scan(first int, buf []byte) (spans []Span) {
-	count := len(buf) / page.Size
-	switch {
-	case f.readAt(first, buf) == nil:
-		for i, h := range page.SumAll(buf) {
-			if !f.lists(first+i, h) {
-				spans = extend(spans, Span{uint32(first + i), 1})
-			}
-		}
-	case count == 1:
-		return []Span{{uint32(first), 1}}
-	default:
-		for i := range count {
-			spans = append(spans, f.scan(first+i, buf[:page.Size])...)
+	good := func(slot int, dst []byte) bool {
+		return f.guard(func() error { return f.readSlots(slot, dst, Entry.hasHash) }) == nil
+	}
+	if good(first, buf) {
+		return nil
+	}
+	for slot := first; slot < first+len(buf)/page.Size; slot++ {
+		if !good(slot, buf[:page.Size]) {
+			spans = extend(spans, Span{uint32(slot), 1})
 		}
 	}
 	return spans
-}
-
-// lists reports whether a slot's entry is sound, and has the hash.
-func (f *File) lists(slot int, h page.Hash) bool {
-	var e Entry
-	err := f.guard(func() (err error) {
-		e, err = f.entry(slot)
-		return err
-	})
-	return err == nil && e.Hash == h
 }
 
 func extend(spans []Span, s Span) []Span {

@@ -108,28 +108,3 @@ func FuzzIndex(f *testing.F) {
 		require.NoError(t, err)
 	})
 }
-
-func TestDamagedFindsSlotsThatAreWrongOrCutOffAnywhereInALargeLayer(t *testing.T) {
-	const group = scanRuns * scanSlots
-	file, err := os.Create(filepath.Join(t.TempDir(), "layer"))
-	require.NoError(t, err)
-	defer file.Close()
-	w := NewWriter(file, group+10, page.Absent)
-	for n := range page.Number(group + 10) {
-		w.AddZero(n)
-	}
-	name, err := w.Finish()
-	require.NoError(t, err)
-	for _, slot := range []int{group - 1, group, group + 9} {
-		_, err := file.WriteAt([]byte{1}, Offset(slot))
-		require.NoError(t, err)
-	}
-	opened, err := Open(file.Name(), name)
-	require.NoError(t, err)
-	spans, err := opened.Damaged(t.Context(), func() bool { return true })
-	require.NoError(t, err)
-	require.Equal(t, []Span{{group - 1, 2}, {group + 9, 1}}, spans)
-
-	require.NoError(t, file.Truncate(Offset(group+5)))
-	require.Equal(t, []Span{{group + 4, 1}, {group + 5, 1}}, opened.scan(group+4, make([]byte, 2*page.Size)))
-}
