@@ -18,8 +18,11 @@ const firstVersion = 1
 // GuardedSince is the version from which orders are bound to what their operator saw, and no last copy is given up.
 const GuardedSince = 3
 
-// Version4 is the newest version. A command that it adds needs it, and a rule that it changes holds only from it on.
-const Version4 = 4
+// A command that a version adds needs it, and a rule that it changes holds only from it on.
+const (
+	Version4 = 4
+	Version5 = 5
+)
 
 // foundingFormat begins a node's first join of a new site whose founders all speak its version. The ledger takes that
 // version at once. A daemon that knows no such entry would apply it by other rules, so the format makes it stop.
