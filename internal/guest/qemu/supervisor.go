@@ -41,6 +41,7 @@ type supervisor struct {
 	warmUp  warmUp
 	vitals  vitals
 	pollAt  clock.Time // of warmUp
+	lookAt  clock.Time // at the keyboard, not before
 	said    uint64     // by the console, when the guest arrived
 	warmed  func()     // ends the favour that it has had since
 
@@ -158,6 +159,7 @@ func (v *supervisor) turn(p process.Permit) (time.Duration, error) {
 		err := v.attendPowerButton()
 		wait := min(v.users.serve(p.Now), v.followWarmUp(p.Now))
 		v.control.SetTrouble(v.checkVitals(p.Now))
+		v.watchKeyboard(p.Now) // last, so that it keeps no check from the monitor
 		return wait, err
 	}
 	return time.Hour, nil
@@ -198,6 +200,9 @@ func (v *supervisor) run(p process.Permit) error {
 	}
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)
+		if v.spec.Accelerator == "tcg" {
+			v.users.screen.GuestIsCold(time.Now())
+		}
 	}
 	v.time.start(clock.Now())
 	v.vitals.checkAt = p.Now.Add(checkEvery) // it has just answered, and a move's next stop should not wait for a check

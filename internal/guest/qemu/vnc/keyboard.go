@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// keyGap keeps a burst from overflowing the keyboard's 16 bytes. The rest of it waits in the connection, and moves with that.
+	// keyGap spaces out a burst, for the guest's own queues. The rest of it waits in the connection, and moves with that.
 	keyGap = 10 * time.Millisecond
 
 	maxHeld = 10 // keys
@@ -104,7 +104,7 @@ func (s *state) noteModifier(k keyID, sym uint32, down bool) bool {
 
 // strike passes on a key event, whose position may be zero, unless it is too soon.
 func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
-	if time.Now().Before(f.nextKey) {
+	if time.Now().Before(f.nextKey) || down && !v.relay.typeahead.takesKey() { // a key whose release waited would repeat
 		return false
 	}
 	held := v.level()
@@ -121,11 +121,14 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 	if fresh && (position == 0 || v.Lights == 0) && !v.matchLocks(f, sym, needed) {
 		return false
 	}
+	if fresh && modifier(sym) == 0 && !isAltGr(sym) && !v.relay.cold.takesKey(time.Now()) { // a held key's repeats must not pile up
+		return false
+	}
 	if down {
 		v.comeBack(f)
 	}
 	if down && needed != held {
-		f.sendKeys(v.tap(k, held, needed)...)
+		v.sendKeys(f, v.tap(k, held, needed)...)
 		return true
 	}
 	if !v.noteModifier(k, sym, down) {
@@ -136,7 +139,7 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 	if fresh {
 		v.relay.locks.pressed(sym)
 	}
-	f.sendKeys(k.event(down))
+	v.sendKeys(f, k.event(down))
 	return true
 }
 
@@ -176,7 +179,7 @@ func (v *viewer) compose(f *feed, c rune, held level) {
 		k, needed := v.keyFor(part, held)
 		events = append(events, v.tap(k, held, needed)...)
 	}
-	f.sendKeys(events...)
+	v.sendKeys(f, events...)
 }
 
 // tap returns the events that type a key at another level than the viewer holds, as RFC 6143 asks. It is not left down, since it would repeat at the wrong one.
@@ -197,7 +200,8 @@ func (v *viewer) tap(k keyID, held, needed level) [][]byte {
 }
 
 // sendKeys leaves the guest a gap for each event before the next.
-func (f *feed) sendKeys(events ...[]byte) {
+func (v *viewer) sendKeys(f *feed, events ...[]byte) {
+	v.relay.typeahead.add()
 	f.send(slices.Concat(events...))
 	f.nextKey = time.Now().Add(time.Duration(len(events)) * keyGap)
 }

@@ -85,7 +85,7 @@ func (v *viewer) matchLocks(f *feed, sym uint32, at level) bool {
 		return false
 	case on != (v.relay.locks.On&lock != 0):
 		v.relay.locks.turn(lock)
-		f.sendKeys(keyAt(lockKeys[lock], true), keyAt(lockKeys[lock], false))
+		v.sendKeys(f, keyAt(lockKeys[lock], true), keyAt(lockKeys[lock], false))
 		return false
 	}
 	return true

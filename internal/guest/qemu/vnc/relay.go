@@ -8,7 +8,6 @@ package vnc
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -42,6 +41,9 @@ type Relay struct {
 	feeds map[uint64]*feed
 	locks lockKeeper
 
+	typeahead typeahead
+	cold      coldGuest
+
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
 	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
 	leaving []*feed
@@ -52,7 +54,9 @@ type Relay struct {
 
 // NewRelay returns a relay that has no viewers.
 func NewRelay(locks *Locks, dial func() (*net.UnixConn, error)) *Relay {
-	return &Relay{dial: dial, feeds: map[uint64]*feed{}, locks: lockKeeper{Locks: locks}}
+	r := &Relay{dial: dial, feeds: map[uint64]*feed{}, locks: lockKeeper{Locks: locks}}
+	r.typeahead.add() // an arriving guest may have brought keys that it has not read
+	return r
 }
 
 // Serve does what can be done for a viewer without waiting.
@@ -95,7 +99,7 @@ func (r *Relay) drop(id uint64) {
 // that would repeat: another QEMU would ignore their release, not having seen them pressed.
 func (r *Relay) Settle() {
 	deadline := time.Now().Add(settleWithin)
-	for _, f := range slices.AppendSeq(slices.Clone(r.leaving), maps.Values(r.feeds)) {
+	for _, f := range r.allFeeds() {
 		for f.releaseKeys(); f.unread() > 0 && time.Now().Before(deadline); {
 			time.Sleep(settleWithin / 100)
 		}

@@ -130,6 +130,7 @@ type rig struct {
 	silent  time.Duration
 	hungFor time.Duration // beyond an hour
 	layout  Layout
+	unread  bool // the guest leaves its keyboard so
 	locks   Locks
 
 	news     []any // the pseudo-encodings that it has been sent, and each state of the lights
@@ -190,6 +191,9 @@ func (r *rig) Write(p []byte) {
 }
 
 func (r *rig) turn() {
+	if answer := r.relay.KeyboardQuery(); answer != nil && !r.unread {
+		answer(true)
+	}
 	for _, f := range r.relay.feeds {
 		f.heard = time.Now().Add(time.Hour - r.hungFor) // so that no delay of the test passes for one of the viewer
 	}

@@ -1,0 +1,43 @@
+package vnc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// typeAhead types two keys at a guest that does not read them, and returns once the first has been let go.
+func typeAhead(t *testing.T) *rig {
+	r := newRig(t)
+	r.open()
+	r.until(r.relay.typeahead.takesKey)
+	r.unread = true
+	r.send(keyAt(0x1e, true), keyAt(0x1e, false), keyAt(0x30, true))
+	r.until(func() bool { return len(r.server.heard()) == 2 })
+	return r
+}
+
+func TestAKeyWaitsUntilTheGuestHasReadTheOneBefore(t *testing.T) {
+	r := typeAhead(t)
+	r.tellUnread(ignoredAfter - 1)
+	require.Equal(t, keyAt(0x30, true), r.input, "it waits in the connection, and so moves with the guest")
+	r.unread = false
+	r.until(func() bool { return len(r.server.heard()) == 3 })
+}
+
+func TestAGuestThatIgnoresItsKeyboardHoldsUpNoInputForGood(t *testing.T) {
+	r := typeAhead(t)
+	r.tellUnread(ignoredAfter)
+	r.until(func() bool { return len(r.server.heard()) == 3 })
+	require.Empty(t, r.input)
+}
+
+func (r *rig) tellUnread(times int) {
+	r.until(func() bool {
+		if answer := r.relay.KeyboardQuery(); answer != nil {
+			answer(false)
+			times--
+		}
+		return times == 0
+	})
+}
