@@ -119,7 +119,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.recordNotes()
 	keys := s.newKeying(ctx)
 	defer keys.close()
-	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage),
+	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(),
 		connect.WithInterceptors(coder{}, connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler))))))
 

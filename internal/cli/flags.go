@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,16 @@ func takes(names ...string) cobra.PositionalArgs {
 		}
 		return nil
 	}
+}
+
+// refuseEmptyFlags keeps a variable that is not set from meaning every site, another cluster or a workload that writes.
+func refuseEmptyFlags(cmd *cobra.Command) error {
+	for _, name := range []string{"client", "desktop", "from", "on", "site", "to", "workload"} {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed && strings.Trim(flag.Value.String(), "[]") == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	return nil
 }
 
 func requiredFlag(cmd *cobra.Command, name, usage string) *string {

@@ -4,7 +4,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"os/signal"
 	"strings"
@@ -86,8 +85,8 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 func prepare(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			if site := cmd.Flag("site"); site != nil && site.Changed && strings.Trim(site.Value.String(), "[]") == "" {
-				return errors.New("--site is empty") // as from a variable that is not set, and it would mean every site
+			if err := refuseEmptyFlags(cmd); err != nil {
+				return err
 			}
 			if err := run(cmd, args); err != nil {
 				return runError{suggestNames(cmd, args, err)}

@@ -1671,8 +1671,10 @@ type RevokeCredentialsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Empty for all that the operator has.
-	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave id empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,6 +1728,13 @@ func (x *RevokeCredentialsRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *RevokeCredentialsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type RevokeCredentialsResponse struct {
@@ -6850,7 +6859,9 @@ type InspectImageResponse struct {
 	// Such as "a GPT" or "an ext4 file system". Empty if nothing is recognized.
 	Content string `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	// It is meant for a PC to boot.
-	Bootable      bool `protobuf:"varint,2,opt,name=bootable,proto3" json:"bootable,omitempty"`
+	Bootable bool `protobuf:"varint,2,opt,name=bootable,proto3" json:"bootable,omitempty"`
+	// All of it is zeros.
+	Blank         bool `protobuf:"varint,3,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6899,14 +6910,23 @@ func (x *InspectImageResponse) GetBootable() bool {
 	return false
 }
 
+func (x *InspectImageResponse) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
 type PushImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The site whose image of that name is meant. It may be empty if all that have one agree.
 	FromSite string `protobuf:"bytes,2,opt,name=from_site,json=fromSite,proto3" json:"from_site,omitempty"`
 	// Empty means every site.
-	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	Seen          string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Sites []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	Seen  string   `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave sites empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6969,6 +6989,13 @@ func (x *PushImageRequest) GetSeen() string {
 	return ""
 }
 
+func (x *PushImageRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type PushImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each site that has recorded the rollout.
@@ -7028,8 +7055,10 @@ type RemoveImageRequest struct {
 	// Empty means every site.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// Erases its top layer at once, unless an image or a desktop uses that.
-	Erase         bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Erase bool   `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
+	Seen  string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave site empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7090,6 +7119,13 @@ func (x *RemoveImageRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *RemoveImageRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type RemoveImageResponse struct {
@@ -7755,7 +7791,7 @@ type CreateDesktopRequest struct {
 	Image string `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
 	// Zero means 256 MiB.
 	MemoryBytes uint64 `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that writes over no file system.
+	// "qemu" or "standin". Empty means "qemu" if the image is bootable, and otherwise a stand-in that leaves the disk alone unless it is blank.
 	Guest string `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
 	// In TOML: a virtual machine's cpus and ssh_keys, or a stand-in's profile.
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
@@ -11015,8 +11051,10 @@ type PauseMovesRequest struct {
 	// False resumes them.
 	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
 	// For other operators, and for users whose moves wait. At most 200 bytes.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Seen   string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave site empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11077,6 +11115,13 @@ func (x *PauseMovesRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *PauseMovesRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type PauseMovesResponse struct {
@@ -11258,8 +11303,10 @@ type AssignDesktopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty means nobody.
-	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave user empty.
+	Nobody        bool `protobuf:"varint,14,opt,name=nobody,proto3" json:"nobody,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11313,6 +11360,13 @@ func (x *AssignDesktopRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *AssignDesktopRequest) GetNobody() bool {
+	if x != nil {
+		return x.Nobody
+	}
+	return false
 }
 
 type AssignDesktopResponse struct {
@@ -11481,7 +11535,9 @@ type IssueTokenRequest struct {
 	// With no name: issue nothing, and only answer with the desktops, to each of which the caller then sends a bound order.
 	Plan bool `protobuf:"varint,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Only with a name.
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave name empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11549,6 +11605,13 @@ func (x *IssueTokenRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *IssueTokenRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type IssueTokenResponse struct {
@@ -11714,8 +11777,10 @@ type RevokeTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Empty means every token that the user has been issued so far.
-	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Seen    string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In JSON, this must be set to leave token_id empty.
+	All           bool `protobuf:"varint,14,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11769,6 +11834,13 @@ func (x *RevokeTokensRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *RevokeTokensRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type RevokeTokensResponse struct {
@@ -13879,11 +13951,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x18\n" +
 	"\x16ListCredentialsRequest\"U\n" +
 	"\x17ListCredentialsResponse\x12:\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"Z\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\"l\n" +
 	"\x18RevokeCredentialsRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x84\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"\x84\x01\n" +
 	"\x19RevokeCredentialsResponse\x12:\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x18.driftdesk.v1.CredentialR\vcredentials\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"~\n" +
@@ -14368,23 +14441,26 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x05image\x18\x01 \x01(\v2\x13.driftdesk.v1.ImageR\x05image\"A\n" +
 	"\x13InspectImageRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
-	"\x06layers\x18\x02 \x03(\tR\x06layers\"L\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\"b\n" +
 	"\x14InspectImageResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\tR\acontent\x12\x1a\n" +
-	"\bbootable\x18\x02 \x01(\bR\bbootable\"m\n" +
+	"\bbootable\x18\x02 \x01(\bR\bbootable\x12\x14\n" +
+	"\x05blank\x18\x03 \x01(\bR\x05blank\"\x7f\n" +
 	"\x10PushImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_site\x18\x02 \x01(\tR\bfromSite\x12\x14\n" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"m\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"m\n" +
 	"\x11PushImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"f\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"x\n" +
 	"\x12RemoveImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
 	"\x05erase\x18\x03 \x01(\bR\x05erase\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"o\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"o\n" +
 	"\x13RemoveImageResponse\x12+\n" +
 	"\x06images\x18\x01 \x03(\v2\x13.driftdesk.v1.ImageR\x06images\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"c\n" +
@@ -14669,12 +14745,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
-	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"k\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"}\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"W\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"W\n" +
 	"\x12PauseMovesResponse\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\tR\x05sites\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xbd\x01\n" +
@@ -14685,11 +14762,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
 	"\x06issued\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x15\n" +
-	"\x13RecordPauseResponse\"R\n" +
+	"\x13RecordPauseResponse\"j\n" +
 	"\x14AssignDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"H\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x16\n" +
+	"\x06nobody\x18\x0e \x01(\bR\x06nobody\"H\n" +
 	"\x15AssignDesktopResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"k\n" +
 	"\x11PinDesktopRequest\x12\x12\n" +
@@ -14698,13 +14776,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"E\n" +
 	"\x12PinDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"~\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\x90\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04plan\x18\x04 \x01(\bR\x04plan\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x8a\x01\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"\x8a\x01\n" +
 	"\x12IssueTokenResponse\x12)\n" +
 	"\x05token\x18\x01 \x01(\v2\x13.driftdesk.v1.TokenR\x05token\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +
@@ -14713,11 +14792,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"n\n" +
 	"\x12ListTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
-	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"X\n" +
+	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"j\n" +
 	"\x13RevokeTokensRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x12\n" +
-	"\x04seen\x18\x0f \x01(\tR\x04seen\"p\n" +
+	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x10\n" +
+	"\x03all\x18\x0e \x01(\bR\x03all\"p\n" +
 	"\x14RevokeTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\"\xff\x01\n" +

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+)
+
+func TestASlipInJSONReachesNoHandler(t *testing.T) {
+	const reached = "not implemented"
+	prefix, handler := apiv1.NewDriftdeskServiceHandler(apiv1.UnimplementedDriftdeskServiceHandler{}, strictJSON())
+	for _, c := range [][3]string{
+		{"EraseDesktop", `{"name": "a", "dryRun": true}`, "invalid_argument.*unknown field.*dryRun"},
+		{"DeleteDesktop", `{"name": "a", "keep_for": "9s"}`, "unknown field.*keep_for"},
+		{"RecoverDesktop", `{"desktop": {"nmae": "a"}}`, "unknown field.*nmae"},
+		{"RevokeTokens", `{"user": "a", "tokenID": "1"}`, "unknown field.*tokenID"},
+		{"RevokeTokens", `{"user": "a"}`, "token_id.*all"},
+		{"RevokeTokens", `{"user": "a", "token_id": ""}`, "token_id.*all"},
+		{"RevokeTokens", `{"user": "a", "token_id": null}`, "token_id.*all"},
+		{"RevokeTokens", `{"user": "a", "token_id": "1", "all": true}`, "not both"},
+		{"RevokeCredentials", `{"operator": "a"}`, "give either"},
+		{"RemoveImage", `{"name": "a", "erase": true}`, "give either"},
+		{"PushImage", `{"name": "a", "sites": []}`, "give either"},
+		{"PauseMoves", `{}`, "give either"},
+		{"IssueToken", `{"user": "a"}`, "give either"},
+		{"AssignDesktop", `{"name": "a"}`, "user.*nobody"},
+		{"AssignDesktop", `{"name": "a", "nobody": true}`, reached},
+		{"RevokeTokens", `{"user": "a", "all": true}`, reached},
+		{"RevokeTokens", `{"user": "a", "token_id": "1"}`, reached},
+		{"RevokeTokens", `{"user": "a", "tokenId": "1"}`, reached},
+		{"Status", `{}`, reached},
+	} {
+		for _, kind := range []string{"application/json", "application/json; charset=UTF-8"} {
+			r, w := httptest.NewRequest(http.MethodPost, prefix+c[0], strings.NewReader(c[1])), httptest.NewRecorder()
+			r.Header.Set("Content-Type", kind)
+			handler.ServeHTTP(w, r)
+			assert.Regexp(t, c[2], w.Body.String(), "%s %s as %s", c[0], c[1], kind)
+		}
+	}
+}

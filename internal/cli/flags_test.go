@@ -1,0 +1,18 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
+	node := &fakeNode{desktop: alice()}
+	fakeCluster(t, node, &fakeNode{})
+	for _, line := range []string{
+		"desktop delete alice --client=", "site drain harbor --to=", "desktop recover --yes --from=", "desktop create a --image i --guest standin --workload=",
+	} {
+		assert.Contains(t, invoke(t.Context(), line).stderr, " is empty", line)
+	}
+	assert.Nil(t, node.request())
+}
