@@ -168,10 +168,9 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	return spec, nil
 }
 
-// notice tells of a stand-in that was given other Args than were asked for, to keep it off its disk.
 func notice(q *apiv1.CreateDesktopRequest, d *apiv1.Desktop) string {
 	if d == nil || d.GetGuestArgsDigest() == guest.ArgsDigest(q.GetGuestArgs()) {
 		return ""
 	}
-	return fmt.Sprintf("image %s has a file system but nothing to boot, so %s is a stand-in that leaves its disk alone", q.GetImage(), d.GetName())
+	return choice.Notice(q.GetImage(), d.GetName())
 }

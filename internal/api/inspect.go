@@ -22,7 +22,7 @@ func (s *server) InspectImage(ctx context.Context, q *apiv1.InspectImageRequest)
 		return atSite(ctx, s, site, noHedge, peer.InspectImage, q)
 	}
 	content, err := s.inspect(ctx, layers)
-	return &apiv1.InspectImageResponse{Content: content.Name, Bootable: content.Bootable}, err
+	return &apiv1.InspectImageResponse{Content: content.Name, Bootable: content.Bootable, Blank: content.Blank}, err
 }
 
 // inspect reads the layers themselves, so it makes no difference which release has imported them.
@@ -30,7 +30,7 @@ func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Conten
 	defer s.Depot.Hold(layers...)()
 	head := make([]byte, choice.HeadBytes)
 	if disk, err := s.Depot.Open(layers); err == nil && disk.Read(0, head) == nil {
-		return choice.Inspect(head), nil
+		return contentOf(head, disk.Next), nil
 	}
 	disk, err := s.Depot.Image(ctx, layers) // which fetches or mends them
 	if err == nil {
@@ -39,5 +39,12 @@ func (s *server) inspect(ctx context.Context, layers []page.Hash) (choice.Conten
 	if err != nil {
 		return choice.Content{}, passing(fmt.Errorf("read the image at %s, to choose a guest: %w", s.self, err))
 	}
-	return choice.Inspect(head), nil
+	return contentOf(head, disk.Next), nil
+}
+
+func contentOf(head []byte, nextBlock func(page.Number) (page.Number, bool)) choice.Content {
+	if _, used := nextBlock(0); !used {
+		return choice.Content{Blank: true}
+	}
+	return choice.Inspect(head)
 }

@@ -89,7 +89,7 @@ func (v *inventory) image(site, name string) *apiv1.Image {
 type step struct {
 	sheet.Row
 	wish     guestWish
-	unnamed  bool           // the wish's kind was chosen from the image
+	chosen   guestChoice    // from the image, if nobody has named a guest
 	existing *apiv1.Desktop // or nil
 }
 
@@ -117,11 +117,11 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		s := step{Row: row, existing: v.desktops[row.Name]}
 		s.wish = guestWish{kind: cmp.Or(row.Guest, flags.kind, s.existing.GetGuest()), memory: cmp.Or(row.Memory, flags.memory)}
 		if image := v.image(row.Home, row.Image); s.wish.kind == "" && image != nil {
-			if s.wish.kind, err = v.kindOn(image, flags); err != nil {
+			if s.chosen, err = v.chooseOn(image, flags); err != nil {
 				faults = append(faults, row.Errorf("%w", err))
 				continue
 			}
-			s.unnamed = true
+			s.wish.kind = s.chosen.kind
 		}
 		if s.wish.kind == qemu.Command {
 			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
@@ -136,22 +136,22 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 	return steps, errors.Join(faults...)
 }
 
-// kindOn chooses for a row that names no guest. Of the flags only a workload has a say, since the others are for whichever rows are virtual machines.
-func (v *inventory) kindOn(image *apiv1.Image, flags guestWish) (string, error) {
+// chooseOn chooses for a row that names no guest. Of the flags only a workload has a say, since the others are for whichever rows are virtual machines.
+func (v *inventory) chooseOn(image *apiv1.Image, flags guestWish) (guestChoice, error) {
 	if flags.profile != nil && choice.Harmless(*flags.profile) {
-		return standin.Command, nil
+		return guestChoice{kind: standin.Command, args: *flags.profile}, nil
 	}
 	disk, err := v.content(image)
 	if err != nil {
-		return "", err
+		return guestChoice{}, err
 	}
 	wish, err := guestWish{profile: flags.profile}.on(disk)
 	if err != nil && disk.Bootable { // so the workload is for other rows
-		return qemu.Command, nil
+		return guestChoice{kind: qemu.Command}, nil
 	} else if err != nil {
-		return "", fmt.Errorf("image %s %w", image.GetName(), err)
+		return guestChoice{}, fmt.Errorf("image %s %w", image.GetName(), err)
 	}
-	return wish.kind, nil
+	return wish.choose(), nil
 }
 
 func (v *inventory) check(s step) error {
@@ -245,8 +245,8 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 	case effect == unchanged:
 		return nil
 	case effect == created:
-		if s.unnamed && g.kind == standin.Command { // naming it would let it write over anything
-			g.kind = ""
+		if s.chosen.kind == standin.Command { // naming it would let it write over anything
+			g.kind, g.args = "", s.chosen.args
 		}
 		_, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,

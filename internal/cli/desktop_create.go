@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/show"
+	"github.com/driftdesk/driftdesk/internal/guest/choice"
 )
 
 func newDesktopCreateCommand() *cobra.Command {
@@ -20,7 +22,8 @@ If the image is a disk that a PC boots, the desktop is a virtual machine.
 
 Otherwise it is a stand-in that does office work, unless --workload gives it a TOML profile.
 With --workload off, it leaves its memory alone and never uses its disk.
-It writes over a partition table or a file system only with --guest standin.`,
+Unless the image is blank, it uses its disk only if you ask: with --workload, or over
+a partition table or a file system only with --guest standin.`,
 		Example: `  driftdesk desktop create alice --image debian --user alice
   driftdesk desktop create bob --image blank --site harbor --memory 1GiB --workload busy.toml
   driftdesk desktop create carol --image debian --memory 2GiB --cpus 4 --ssh-key carol.pub`,
@@ -37,7 +40,11 @@ It writes over a partition table or a file system only with --guest standin.`,
 		if err != nil {
 			return err
 		}
-		guest := wish.choose()
+		asked := wish.choose()
+		guest, err := spareDisk(cmd.Context(), api, asked, *image, site)
+		if err != nil {
+			return err
+		}
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
@@ -45,11 +52,29 @@ It writes over a partition table or a file system only with --guest standin.`,
 		if err != nil {
 			return err
 		}
-		if answer.GetNotice() != "" {
-			show.Line(cmd.ErrOrStderr(), "%s", answer.GetNotice())
+		if answer.GetNotice() != "" || guest != asked {
+			show.Line(cmd.ErrOrStderr(), "%s", choice.Notice(*image, args[0]))
 		}
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
+}
+
+// spareDisk keeps a stand-in that nobody has asked for off the disk, which a node of an earlier release would not. The node still chooses the kind.
+func spareDisk(ctx context.Context, api *client.Client, g guestChoice, image, site string) (guestChoice, error) {
+	_, cautious, _ := choice.Choose(choice.Content{}, g.args)
+	if g.kind != "" || cautious == "" || cautious == g.args {
+		return g, nil
+	}
+	found, err := api.FindImage(ctx, &apiv1.FindImageRequest{Name: image, Site: site})
+	if err == nil && found.GetImage() == nil { // a site that lacks it takes it from the one that is asked
+		found, err = api.FindImage(ctx, &apiv1.FindImageRequest{Name: image})
+	}
+	if found.GetImage() == nil {
+		return g, err
+	}
+	disk, err := inspect(ctx, api, found.GetImage())
+	_, g.args, _ = choice.Choose(disk, g.args) // which refuses no Args that say nothing
+	return g, err
 }
 
 func ownerFlag(cmd *cobra.Command) *string {

@@ -127,7 +127,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 }
 
 // guestOfFile chooses before anything is sent. A stand-in is idle unless it is given a workload, since any disk that is imported holds somebody's data.
-func guestOfFile(w guestWish, path string, source client.Source) (_ guestChoice, err error) {
+func guestOfFile(w guestWish, path string, source client.Source) (guestChoice, error) {
 	head := make([]byte, choice.HeadBytes)
 	for e, err := range source.Extents() {
 		if err != nil {
@@ -138,9 +138,12 @@ func guestOfFile(w guestWish, path string, source client.Source) (_ guestChoice,
 		}
 		copy(head[e.Offset:], e.Data)
 	}
-	if w, err = w.on(choice.Inspect(head)); err != nil {
+	chosen, err := w.on(choice.Inspect(head))
+	if err != nil {
 		return guestChoice{}, exitf(exitRefused, "%s %w", path, err)
 	}
-	w.profile = cmp.Or(w.profile, new(idleProfile))
-	return w.choose(), nil
+	if w.profile == nil {
+		chosen.profile = new(idleProfile)
+	}
+	return chosen.choose(), nil
 }

@@ -124,7 +124,7 @@ func (w guestWish) on(disk choice.Content) (guestWish, error) {
 		return w, nil
 	}
 	kind, args, err := choice.Choose(disk, w.choose().args)
-	if w.kind = kind; w.profile != nil {
+	if w.kind = kind; kind == standin.Command {
 		w.profile = &args
 	}
 	return w, err
@@ -136,7 +136,7 @@ func inspect(ctx context.Context, api *client.Client, image *apiv1.Image) (choic
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		err = exitf(exitRefused, "site %s must be upgraded before it can choose a guest: name one", image.GetSite())
 	}
-	return choice.Content{Name: found.GetContent(), Bootable: found.GetBootable()}, err
+	return choice.Content{Name: found.GetContent(), Bootable: found.GetBootable(), Blank: found.GetBlank()}, err
 }
 
 // readProfile checks only the file's form. Its values depend on the disk, which the node knows.

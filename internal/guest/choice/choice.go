@@ -1,7 +1,7 @@
 // Package choice decides which guest a desktop gets when nobody has named one.
 //
 // A stand-in writes its workload all over its disk. So a disk that boots gets a virtual machine,
-// and a stand-in writes only to a disk on which nothing is recognized.
+// and a stand-in that nobody has asked for writes only to a blank one.
 package choice
 
 import (
@@ -28,10 +28,10 @@ func Choose(disk Content, asked string) (kind, args string, _ error) {
 		return qemu.Command, asked, nil
 	case forQEMU && !forStandIn:
 		return "", "", fmt.Errorf("is not bootable, and CPUs and SSH keys are for a virtual machine: to make one all the same, name the guest %s", qemu.Command)
+	case forQEMU && !disk.Blank:
+		return standin.Command, diskless, nil
 	case disk.Name == "" || profile.DiskOff || !forStandIn: // the driver says what is wrong with a profile
 		return standin.Command, asked, nil
-	case forQEMU:
-		return standin.Command, diskless, nil
 	}
 	return "", "", fmt.Errorf("has %s, which this workload would write over: to allow that, name the guest %s", disk.Name, standin.Command)
 }
@@ -40,4 +40,9 @@ func Choose(disk Content, asked string) (kind, args string, _ error) {
 func Harmless(asked string) bool {
 	var profile workload.Profile
 	return config.Decode([]byte(asked), &profile) == nil && profile.DiskOff
+}
+
+// Notice tells of a stand-in that was given other Args than were asked for, to keep it off its disk.
+func Notice(image, desktop string) string {
+	return fmt.Sprintf("image %s may hold data but has nothing to boot, so %s is a stand-in that leaves its disk alone", image, desktop)
 }

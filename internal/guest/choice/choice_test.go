@@ -10,7 +10,7 @@ import (
 
 func TestAStandInThatNobodyNamedWritesOverNothing(t *testing.T) {
 	const busy, idle, cpus, refused = "dirty_mib_s = 3", "disk_off = true", "cpus = 4", ""
-	boot, data, blank := Content{"a GPT", true}, Content{"an XFS file system", false}, Content{}
+	boot, data, unknown, blank := Content{Name: "a GPT", Bootable: true}, Content{Name: "an XFS file system"}, Content{}, Content{Blank: true}
 	for _, c := range []struct {
 		disk              Content
 		asked, kind, args string
@@ -18,6 +18,7 @@ func TestAStandInThatNobodyNamedWritesOverNothing(t *testing.T) {
 		{boot, "", "qemu", ""}, {boot, cpus, "qemu", cpus}, {boot, idle, "standin", idle}, {boot, busy, refused, ""}, {boot, "cpu = 4", "qemu", "cpu = 4"},
 		{data, "", "standin", diskless}, {data, "# nothing", "standin", diskless}, {data, cpus, refused, ""}, {data, idle, "standin", idle}, {data, busy, refused, ""},
 		{data, "disk_off = false", refused, ""},
+		{unknown, "", "standin", diskless}, {unknown, "# nothing", "standin", diskless}, {unknown, cpus, refused, ""}, {unknown, busy, "standin", busy},
 		{blank, "", "standin", ""}, {blank, cpus, refused, ""}, {blank, idle, "standin", idle}, {blank, busy, "standin", busy},
 	} {
 		kind, args, err := Choose(c.disk, c.asked)

@@ -9,6 +9,7 @@ const HeadBytes = 128 << 10
 type Content struct {
 	Name     string // with its article
 	Bootable bool
+	Blank    bool // the whole disk is known to be zeros, which its head cannot show
 }
 
 // A signature is the bytes that a format has at some offsets.
@@ -17,9 +18,11 @@ type signature struct {
 	marks map[int]string
 }
 
-func boots(name string, marks map[int]string) signature { return signature{Content{name, true}, marks} }
+func boots(name string, marks map[int]string) signature {
+	return signature{Content{Name: name, Bootable: true}, marks}
+}
 func holds(name string, marks map[int]string) signature {
-	return signature{Content{name, false}, marks}
+	return signature{Content{Name: name}, marks}
 }
 
 // signatures are tried in order. A disk that a BIOS would try to boot counts as bootable, even if only its first sector says so.

@@ -15,10 +15,10 @@ import (
 
 func TestWhatTheUsualToolsMakeIsRecognized(t *testing.T) {
 	for script, want := range map[string]Content{
-		"mkfs.ext2 -q d": {"an ext4 file system", false}, "mkfs.ext4 -q -b 4096 d": {"an ext4 file system", false},
-		"mkswap d": {"a swap area", false}, "mkfs.minix -2 d": {"a MINIX file system", false}, "mkfs.minix -3 d": {"a MINIX file system", false},
-		"mkdir f && mkfs.cramfs f d": {"a cramfs file system", false},
-		"mformat -i d -T 16384 ::":   {"a boot sector", true},
+		"mkfs.ext2 -q d": {Name: "an ext4 file system"}, "mkfs.ext4 -q -b 4096 d": {Name: "an ext4 file system"},
+		"mkswap d": {Name: "a swap area"}, "mkfs.minix -2 d": {Name: "a MINIX file system"}, "mkfs.minix -3 d": {Name: "a MINIX file system"},
+		"mkdir f && mkfs.cramfs f d": {Name: "a cramfs file system"},
+		"mformat -i d -T 16384 ::":   {Name: "a boot sector", Bootable: true},
 	} {
 		sh := exec.CommandContext(t.Context(), "sh", "-c", "PATH=$PATH:/sbin; truncate -s 8M d && "+script)
 		sh.Dir = t.TempDir()

@@ -88,7 +88,7 @@ func (w *world) boot(name string, p workload.Profile) *desktop {
 	d := w.desktop(name)
 	require.NoError(w.t, w.observer.Expect(name, probe.Setup{Profile: p, Key: baseKey, Seed: 1}))
 	_, err := w.api.CreateDesktop(w.soon(), &apiv1.CreateDesktopRequest{
-		RequestId: name, Name: name, Site: string(north), Image: "base", MemoryBytes: uint64(p.MemoryBytes()),
+		RequestId: name, Name: name, Site: string(north), Image: "base", MemoryBytes: uint64(p.MemoryBytes()), Guest: "standin",
 	})
 	require.NoError(w.t, err)
 	d.await("boot", func() bool { return d.ready })

@@ -16,7 +16,7 @@ import (
 
 func TestADiskIsNeverSharedWithItsGuest(t *testing.T) {
 	w := onLoopback(t)
-	w.must("desktop", "create", "alice", "--image", "base", "--site", "north", "--memory", "1MiB")
+	w.must("desktop", "create", "alice", "--image", "base", "--site", "north", "--memory", "1MiB", "--guest", "standin")
 	require.Contains(t, w.fails(refused, "disk", "serve", "alice"), "alice is running and uses its disk")
 
 	w.must("desktop", "stop", "alice")
@@ -29,7 +29,7 @@ func TestADiskIsNeverSharedWithItsGuest(t *testing.T) {
 
 func TestADiskThatWasOpenBeforeItsGuestRanIsNeverWrittenAfter(t *testing.T) {
 	w := onLoopback(t)
-	w.must("desktop", "create", "alice", "--image", "base", "--site", "north", "--memory", "1MiB")
+	w.must("desktop", "create", "alice", "--image", "base", "--site", "north", "--memory", "1MiB", "--guest", "standin")
 	w.must("desktop", "stop", "alice")
 	alice := w.desktop("alice")
 	seen, idle := alice.revision(), alice.open(nil)
