@@ -17,7 +17,7 @@ func TestASlipInJSONReachesNoHandler(t *testing.T) {
 	for _, c := range [][3]string{
 		{"EraseDesktop", `{"name": "a", "dryRun": true}`, "invalid_argument.*unknown field.*dryRun"},
 		{"DeleteDesktop", `{"name": "a", "keep_for": "9s"}`, "unknown field.*keep_for"},
-		{"RecoverDesktop", `{"desktop": {"nmae": "a"}}`, "unknown field.*nmae"},
+		{"RecoverDesktop", `{"desktop": {"title": "a"}}`, "unknown field.*title"},
 		{"RevokeTokens", `{"user": "a", "tokenID": "1"}`, "unknown field.*tokenID"},
 		{"RevokeTokens", `{"user": "a"}`, "token_id.*all"},
 		{"RevokeTokens", `{"user": "a", "token_id": ""}`, "token_id.*all"},
