@@ -43,6 +43,7 @@ type Maintainer struct {
 func NewMaintainer(d *Depot, care Care) *Maintainer {
 	c := &Maintainer{Care: care, depot: d, failures: map[page.Hash]failure{}}
 	c.takeStock()
+	d.OnRepair(func(damage *image.CorruptError) { c.Log.Warn("a layer had rotted, and was repaired", "damage", damage) })
 	d.transport.Handle(lackService, c.tellLacks)
 	d.transport.Handle(crampService, c.tellCramps)
 	return c
@@ -74,13 +75,11 @@ func (c *Maintainer) scrub(ctx context.Context) {
 		if c.depot.Patrol(ctx, layer, scrubRate) == nil {
 			continue
 		}
-		switch damage, err := c.depot.Mend(ctx, layer); {
+		switch _, err := c.depot.Mend(ctx, layer); {
 		case ctx.Err() != nil:
 			return
 		case err != nil && c.depot.Has(layer):
 			c.Log.Error("a layer is bad, and cannot be repaired", "layer", layer.String(), "error", err)
-		case damage != nil:
-			c.Log.Warn("a layer had rotted, and was repaired", "damage", damage)
 		}
 	}
 }

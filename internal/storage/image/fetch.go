@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -21,7 +20,7 @@ import (
 // the sources in turn. What one source sent is kept for the next, and for a later call.
 // Concurrent calls share one fetch, and open Images read the mended file.
 //
-// It returns a *MissingError only if every source answered that it has no good copy.
+// It returns a *MissingError only if every source answered that it has no good copy, and a *StoreError if the fault is this node's.
 func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[cluster.Node],
 	dial func(context.Context, cluster.Node) (net.Conn, error),
 ) error {
@@ -32,25 +31,37 @@ func (l *Library) Ensure(ctx context.Context, name page.Hash, sources iter.Seq[c
 		return err
 	}
 	defer h.fetching.Release(1)
-	if err := l.verify(ctx, h, false); !is[*MissingError](err) && !is[*CorruptError](err) {
+	err := l.verify(ctx, h, false)
+	damage, corrupt := errors.AsType[*CorruptError](err)
+	if !corrupt && !is[*MissingError](err) {
 		return err
 	}
 	r, err := l.startRepair(name)
 	if err != nil {
-		return fmt.Errorf("fetch layer %s: %w", name, err)
+		return &StoreError{name, err}
 	}
 	defer r.close()
-	if err := r.fromAny(ctx, sources, dial); err != nil {
-		if errors.Is(err, syscall.ENOSPC) {
+	if !r.partial {
+		r.writing = func() { h.unsynced.Store(damage) }
+	}
+	if err = r.fromAny(ctx, sources, dial); err == nil {
+		err = r.refused(l.publish(r.file, name))
+	}
+	if err != nil {
+		if is[*StoreError](err) {
 			r.indexed = nil // so that its part goes
 		}
 		return err
 	}
-	if err := l.publish(r.file, name); err != nil {
-		return fmt.Errorf("fetch layer %s: %w", name, err)
+	err = l.verify(ctx, h, true)
+	if tell := l.repaired.Load(); corrupt && tell != nil && !is[*CorruptError](err) { // also if ctx has just ended
+		(*tell)(damage)
 	}
-	return l.verify(ctx, h, true)
+	return err
 }
+
+// OnRepair names whom Ensure tells of the damage that it has mended, whoever found that.
+func (l *Library) OnRepair(tell func(*CorruptError)) { l.repaired.Store(&tell) }
 
 // A repair brings a file, in whatever state, to be a layer. It writes a block only
 // once it is checked, so it is safe under readers, and can be cut short at any point.
@@ -58,6 +69,7 @@ type repair struct {
 	name    page.Hash
 	file    *os.File
 	writer  *steadyWriter // of file
+	writing func()        // called before each write, unless it is nil
 	partial bool          // file is not yet the node's own copy
 	indexed *layer.File   // file, once its index is good
 	wanted  []layer.Span  // the slots still wrong, once indexed is set
@@ -69,12 +81,12 @@ func (l *Library) startRepair(name page.Hash) (*repair, error) {
 	own := LayerPath(l.dir, name)
 	file, err := os.OpenFile(own, os.O_RDWR, 0)
 	if !errors.Is(err, fs.ErrNotExist) {
-		return &repair{name: name, file: file, writer: &steadyWriter{file: file}}, err
+		return &repair{name: name, file: file, writer: &steadyWriter{file: file, sync: l.sync}}, err
 	}
 	if file, err = os.OpenFile(own+partialSuffix, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	writer := &steadyWriter{file: file, room: l.room}
+	writer := &steadyWriter{file: file, sync: l.sync, room: l.room}
 	if info, err := file.Stat(); err == nil && info.Size() == 0 {
 		l.salvage(io.NewOffsetWriter(writer, 0), name)
 	}
@@ -89,6 +101,22 @@ func (l *Library) salvage(dst io.Writer, name page.Hash) {
 			src.Close()
 		}
 	}
+}
+
+func (r *repair) write(chunk []byte, offset int64) error {
+	if r.writing != nil {
+		r.writing()
+	}
+	_, err := r.writer.WriteAt(chunk, offset)
+	return r.refused(err)
+}
+
+// refused blames err, unless it is nil, on this node's disk.
+func (r *repair) refused(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &StoreError{r.name, err}
 }
 
 func (r *repair) close() {
@@ -115,8 +143,8 @@ func (r *repair) fromAny(ctx context.Context, sources iter.Seq[cluster.Node],
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, syscall.ENOSPC):
-			return fmt.Errorf("fetch layer %s: %w", r.name, err)
+		case is[*StoreError](err):
+			return err
 		case !errors.Is(err, errLacking):
 			failures = append(failures, fmt.Errorf("from %s: %w", source, err))
 		}
@@ -127,12 +155,18 @@ func (r *repair) fromAny(ctx context.Context, sources iter.Seq[cluster.Node],
 	return &MissingError{Layer: r.name}
 }
 
-// survey finds the slots that are wrong, or returns a *CorruptError if the index is.
-func (r *repair) survey(ctx context.Context) (err error) {
-	if r.indexed, err = layer.Open(r.file.Name(), r.name); err != nil {
+// survey finds the slots that are wrong on the disk, or returns a *CorruptError if the index is.
+func (r *repair) survey(ctx context.Context) error {
+	indexed, err := layer.Open(r.file.Name(), r.name)
+	if err != nil {
 		return err
 	}
-	r.wanted, err = r.indexed.Damaged(ctx, func() bool { return true })
+	if r.wanted, err = indexed.Damaged(ctx, func() bool { return true }); !is[*CorruptError](err) {
+		r.indexed = indexed
+	}
+	if err != nil && ctx.Err() == nil && r.indexed != nil {
+		return r.refused(err)
+	}
 	return err
 }
 
@@ -153,7 +187,7 @@ func (r *repair) from(ctx context.Context, dial func() (net.Conn, error)) error 
 	}
 	if ctx.Value(unhurried{}) != nil || bytes > syncEvery { // a desktop that waits for a little gets it, even below the floor
 		if err := r.writer.room.errIfLacking(bytes); err != nil {
-			return err
+			return r.refused(err)
 		}
 	}
 	for len(r.wanted) > 0 {
@@ -196,11 +230,11 @@ func (r *repair) receiveIndex(answer *chunkReader) error {
 		if err != nil {
 			return err
 		}
-		if _, err := r.writer.WriteAt(chunk, offset); err != nil {
+		if err := r.write(chunk, offset); err != nil {
 			return err
 		}
 	}
-	return r.file.Truncate(layer.Offset(blocks) + layer.IndexSize(blocks))
+	return r.refused(r.file.Truncate(layer.Offset(blocks) + layer.IndexSize(blocks)))
 }
 
 // receiveBlocks takes spans, a copy of the start of r.wanted, and strikes off each chunk once written.
@@ -214,7 +248,7 @@ func (r *repair) receiveBlocks(answer *chunkReader, spans []layer.Span) error {
 			if r.indexed.Match(int(offset/page.Size), chunk) != nil {
 				return errors.New("it sent a block that does not match its hash")
 			}
-			if _, err := r.writer.WriteAt(chunk, offset); err != nil {
+			if err := r.write(chunk, offset); err != nil {
 				return err
 			}
 			r.wanted[0].First += uint32(length / page.Size)

@@ -75,7 +75,7 @@ func (l *Library) Import(size int64, parent []page.Hash) (*Importer, error) {
 	if m.file, err = os.CreateTemp(l.dir, importPrefix); err != nil {
 		return nil, err
 	}
-	m.writer = layer.NewWriter(&steadyWriter{file: m.file, room: l.room}, pages, top)
+	m.writer = layer.NewWriter(&steadyWriter{file: m.file, sync: l.sync, room: l.room}, pages, top)
 	m.workers.SetLimit(min(runtime.GOMAXPROCS(0), 8) + 1)
 	m.failed, m.fail = context.WithCancelCause(context.Background())
 	m.stored = make(chan struct{})

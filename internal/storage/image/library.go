@@ -39,6 +39,9 @@ func LayerPath(dir string, name page.Hash) string {
 
 // A Library is the set of layers that a node holds. It is safe for concurrent use.
 type Library struct {
+	repaired atomic.Pointer[func(*CorruptError)]
+
+	sync func(*os.File) error // of a file or a folder
 	room Room
 	dir  string
 	dirs []string // dir, then the shared folders
@@ -53,6 +56,9 @@ type handle struct {
 	name    page.Hash
 	waiters atomic.Int32 // callers that are not Unhurried
 	rotten  atomic.Bool  // the last check found the layer corrupt
+
+	// unsynced is the damage that the file has until a sync succeeds, however well it reads. It may be nil.
+	unsynced atomic.Pointer[CorruptError]
 
 	// The library's lock guards these.
 	holds    int
@@ -103,7 +109,7 @@ func OpenLibrary(dir string, shared ...string) (*Library, error) {
 			return nil, fmt.Errorf("shared layers: %w", err)
 		}
 	}
-	return &Library{dir: dir, dirs: append([]string{dir}, shared...), handles: map[page.Hash]*handle{}}, nil
+	return &Library{sync: (*os.File).Sync, dir: dir, dirs: append([]string{dir}, shared...), handles: map[page.Hash]*handle{}}, nil
 }
 
 // Has reports whether there is a file for the layer, good or not.
@@ -152,7 +158,7 @@ func list(dirs []string, suffixes ...string) ([]page.Hash, error) {
 	return slices.Compact(names), nil
 }
 
-// Verify checks every block of a layer, and returns a *MissingError or a *CorruptError if it
+// Verify checks every block of a layer as the disk has it, and returns a *MissingError or a *CorruptError if it
 // is not whole. The verdict is remembered until the file changes or a read finds rot, so
 // concurrent calls share one run.
 func (l *Library) Verify(ctx context.Context, name page.Hash) error {
@@ -182,6 +188,11 @@ func (l *Library) verify(ctx context.Context, h *handle, afresh bool) (err error
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if damage := h.unsynced.Load(); err == nil && damage != nil {
+			err = damage
+		}
+	}()
 	if file == h.verified {
 		return h.verdict
 	}
@@ -191,8 +202,7 @@ func (l *Library) verify(ctx context.Context, h *handle, afresh bool) (err error
 	}
 	h.verified, h.verdict = file, nil
 	if len(damaged) > 0 {
-		cause := fmt.Errorf("the block at offset %d of its file is damaged", layer.Offset(int(damaged[0].First)))
-		h.verdict = &CorruptError{Layer: h.name, Cause: cause}
+		h.verdict = errDamaged(h.name, damaged)
 	}
 	return h.verdict
 }
@@ -243,11 +253,23 @@ func (l *Library) locate(name page.Hash) (string, fs.FileInfo, error) {
 
 // publish durably makes a finished file the node's own copy of a layer. The file may be that copy already.
 func (l *Library) publish(file *os.File, name page.Hash) error {
-	if err := file.Sync(); err != nil {
+	folder, err := os.Open(l.dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := l.sync(file); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), LayerPath(l.dir, name)); err != nil {
 		return err
 	}
-	return vfs.OS.SyncDir(l.dir)
+	h := l.handle(name)
+	if err := l.sync(folder); err != nil {
+		h.unsynced.Store(&CorruptError{Layer: name, Cause: err})
+		h.rotten.Store(true)
+		return err
+	}
+	h.unsynced.Store(nil)
+	return nil
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/image/layer"
 )
 
-const patrolSlots = 256
-
 // Patrol reads a layer's index, and then its blocks at up to rate bytes a second, and returns the first fault.
 // Unlike Scrub it leaves Verify's verdict alone, so nobody ever waits for it.
 func (l *Library) Patrol(ctx context.Context, name page.Hash, rate int64) error {
@@ -22,13 +20,17 @@ func (l *Library) Patrol(ctx context.Context, name page.Hash, rate int64) error 
 	if err != nil {
 		return err
 	}
-	buf := make([]byte, patrolSlots*page.Size)
-	for first := 0; first < file.Blocks(); first += patrolSlots {
-		run := buf[:min(patrolSlots, file.Blocks()-first)*page.Size]
-		if err := file.ReadSlots(first, run); err != nil {
-			return err
+	stored, err := file.Stored(ctx)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	for first := 0; first < file.Blocks(); first += layer.ScanSlots {
+		if damaged := stored.Scan(first); len(damaged) > 0 {
+			return errDamaged(name, damaged)
 		}
-		if err := clock.Sleep(ctx, time.Duration(len(run))*time.Second/time.Duration(rate)); err != nil {
+		read := min(layer.ScanSlots, file.Blocks()-first) * page.Size
+		if err := clock.Sleep(ctx, time.Duration(read)*time.Second/time.Duration(rate)); err != nil {
 			return err
 		}
 	}

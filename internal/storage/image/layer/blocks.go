@@ -1,17 +1,12 @@
 package layer
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 )
@@ -80,7 +75,10 @@ func (f *File) readSlots(first int, dst []byte, good func(Entry, []byte) bool) e
 	if leave(); err != nil {
 		return fmt.Errorf("read at offset %d: %w", Offset(first), err)
 	}
-	return f.match(first, dst, good)
+	if err = f.match(first, dst, good); err != nil { // the damage may be the cache's alone, which no repair would find
+		_ = unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+	return err
 }
 
 func (f *File) match(slot int, data []byte, good func(Entry, []byte) bool) error {
@@ -95,65 +93,4 @@ func (f *File) match(slot int, data []byte, good func(Entry, []byte) bool) error
 		slot++
 	}
 	return nil
-}
-
-const (
-	scanSlots = 256
-
-	// scanCores leaves the rest to the desktops, which go on running while a restarted daemon checks every layer.
-	scanCores = 2
-)
-
-var scanning = parallel.Chore{Crowd: 0.75, LongestRest: 20 * time.Millisecond}
-
-// Damaged reads every block, and returns in order the slots that
-// are wrong or unreadable. It fails only if ctx ends. It gives way on a busy machine unless it is awaited.
-func (f *File) Damaged(ctx context.Context, awaited func() bool) ([]Span, error) {
-	buffers := sync.Pool{New: func() any { return new([scanSlots * page.Size]byte) }}
-	found := make([][]Span, (f.Blocks()+scanSlots-1)/scanSlots)
-	var scanners errgroup.Group
-	scanners.SetLimit(scanCores)
-	for i := 0; i < len(found) && ctx.Err() == nil; i++ {
-		scanners.Go(func() error {
-			if !awaited() {
-				defer pace.Begin().End()
-				defer scanning.Rest(time.Now())
-			}
-			buf := buffers.Get().(*[scanSlots * page.Size]byte)
-			defer buffers.Put(buf)
-			first := i * scanSlots
-			found[i] = f.scan(first, buf[:min(scanSlots, f.Blocks()-first)*page.Size])
-			return nil
-		})
-	}
-	_ = scanners.Wait()
-	var spans []Span
-	for _, s := range slices.Concat(found...) {
-		spans = extend(spans, s)
-	}
-	return spans, context.Cause(ctx)
-}
-
-// scan reads a run of slots at once, and one by one only if that fails.
-func (f *File) scan(first int, buf []byte) (spans []Span) {
-	good := func(slot int, dst []byte) bool {
-		return f.guard(func() error { return f.readSlots(slot, dst, Entry.hasHash) }) == nil
-	}
-	if good(first, buf) {
-		return nil
-	}
-	for slot := first; slot < first+len(buf)/page.Size; slot++ {
-		if !good(slot, buf[:page.Size]) {
-			spans = extend(spans, Span{uint32(slot), 1})
-		}
-	}
-	return spans
-}
-
-func extend(spans []Span, s Span) []Span {
-	if last := len(spans) - 1; last >= 0 && spans[last].First+spans[last].Count == s.First {
-		spans[last].Count += s.Count
-		return spans
-	}
-	return append(spans, s)
 }
