@@ -12,7 +12,7 @@ var commands = wire.NewUnion(map[byte]any{
 	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{},
 	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
 	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
-	80:  ForgetImage{},
+	80: ForgetImage{}, 81: BeginUpload{}, 82: EndUpload{}, 83: SetUnstored{},
 	85:  SetUnable{},
 	90:  SetCommute{},
 	110: AddSites{},

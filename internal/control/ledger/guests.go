@@ -27,10 +27,18 @@ func (c SetUnable) apply(t *txn) error {
 	return nil
 }
 
-// CanRun reports whether a node can run a desktop's kind of guest.
+// CanRun reports whether a node can run a desktop's kind of guest, and store its layers.
 func (s *State) CanRun(node cluster.Node, spec Spec) bool {
 	_, unable := s.Nodes[node].Unable[spec.Guest]
-	return !unable
+	return !unable && s.CanStore(node, spec)
+}
+
+// Inability says why a node cannot run a desktop.
+func (s *State) Inability(node cluster.Node, spec Spec) string {
+	if !s.CanStore(node, spec) {
+		return "the disk has no room for the image's layers, or fails to write them"
+	}
+	return s.Nodes[node].Unable[spec.Guest]
 }
 
 // CanBoot reports whether a node could boot the desktop now, with the memory that it keeps for failovers if need be.
@@ -38,7 +46,7 @@ func (s *State) CanBoot(node cluster.Node, d *Desktop) bool {
 	return s.Free(node) >= d.memory() && (d.memory() == 0 || s.CanRun(node, d.Spec))
 }
 
-// Able returns the nodes that are up and can run a desktop's kind of guest.
+// Able returns the nodes that are up and can run a desktop.
 func (s *State) Able(spec Spec) []cluster.Node { return s.able(s.upNodes(s.byMemory), spec) }
 
 func (s *State) able(nodes []cluster.Node, spec Spec) []cluster.Node {
@@ -54,5 +62,5 @@ func (s *State) ableIfAny(nodes []cluster.Node, spec Spec) []cluster.Node {
 }
 
 func (s *State) errCannotRun(node cluster.Node, spec Spec) error {
-	return fmt.Errorf("site %s %w: at %s, %s", s.Site, ErrCannotRun, node, s.Nodes[node].Unable[spec.Guest])
+	return fmt.Errorf("site %s %w: at %s, %s", s.Site, ErrCannotRun, node, s.Inability(node, spec))
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,6 +16,10 @@ type NameImage struct {
 }
 
 func (c NameImage) apply(t *txn) error {
+	if c.Image.Private && !slices.ContainsFunc(t.Uploads, BeginUpload{c.Name, top(c.Image.Layers)}.is) {
+		return fmt.Errorf("the import of %s was %w: its node was given up meanwhile", c.Name, ErrStale)
+	}
+	t.release(t.Images[c.Name])
 	t.Images[c.Name] = c.Image
 	return nil
 }
@@ -28,17 +33,44 @@ type ForgetImage struct {
 }
 
 func (c ForgetImage) apply(t *txn) error {
-	if image, ok := t.Images[c.Name]; ok && t.Version >= GuardedSince {
-		t.Withdrawals = append(slices.Clone(t.Withdrawals[max(len(t.Withdrawals)-keptWithdrawals+1, 0):]), Withdrawal{c.Name, image, t.Index})
-		if c.Erase && len(image.Layers) > 0 {
-			t.amend(c.Name, "0", func(e *Erasure) {
-				e.Deleted, e.Index, e.Layer = true, t.Index, image.Layers[len(image.Layers)-1]
-				e.Nodes = slices.DeleteFunc(slices.Collect(maps.Keys(t.Nodes)), t.LockedOut)
-			})
-		}
+	image := t.Images[c.Name]
+	if t.withdraw(c.Name); !c.Erase {
+		t.release(image)
+	} else if layer := top(image.Layers); len(image.Layers) > 0 && t.Version >= GuardedSince {
+		t.Uploads = slices.DeleteFunc(slices.Clone(t.Uploads), BeginUpload{c.Name, layer}.is)
+		t.eraseLayer(c.Name, "0", layer)
 	}
-	delete(t.Images, c.Name)
 	return nil
+}
+
+func (t *txn) withdraw(name string) {
+	if image, ok := t.Images[name]; ok && t.Version >= GuardedSince {
+		t.Withdrawals = append(slices.Clone(t.Withdrawals[max(len(t.Withdrawals)-keptWithdrawals+1, 0):]), Withdrawal{name, image, t.Index})
+	}
+	delete(t.Images, name)
+}
+
+// eraseLayer has every node erase a user's disk that became no desktop.
+func (t *txn) eraseLayer(name, id string, layer page.Hash) {
+	t.amend(name, id, func(e *Erasure) {
+		e.Deleted, e.Index, e.Layer = true, t.Index, layer
+		e.Nodes = slices.DeleteFunc(slices.Collect(maps.Keys(t.Nodes)), t.LockedOut)
+	})
+}
+
+// release leaves the layers of an image that loses its name to collection, even if a desktop that was erased had the very same.
+func (t *txn) release(image Image) {
+	if t.Version >= Version5 && !image.Private {
+		t.ErasedLayers = slices.DeleteFunc(slices.Clone(t.ErasedLayers), func(layer page.Hash) bool { return slices.Contains(image.Layers, layer) })
+	}
+}
+
+// top returns the last of the layers, or Absent.
+func top(layers []page.Hash) page.Hash {
+	if len(layers) == 0 {
+		return page.Absent
+	}
+	return layers[len(layers)-1]
 }
 
 const keptWithdrawals = 64
@@ -60,7 +92,7 @@ func (s *State) Withdrawn(name string, since *Seen) (Image, bool) {
 	return Image{}, false
 }
 
-// Needed returns the layers of the site's images, and of each desktop that it owns, has claimed, is taking or holds a copy of.
+// Needed returns the layers of the site's images and uploads, and of each desktop that it owns, has claimed, is taking or holds a copy of.
 func (s *State) Needed() map[page.Hash]bool {
 	needed := map[page.Hash]bool{}
 	need := func(layers []page.Hash) {
@@ -70,6 +102,9 @@ func (s *State) Needed() map[page.Hash]bool {
 	}
 	for _, image := range s.Images {
 		need(image.Layers)
+	}
+	for _, u := range s.Uploads {
+		needed[u.Layer] = true
 	}
 	for _, claim := range s.Claims {
 		need(claim.Layers)

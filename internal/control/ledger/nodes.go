@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
 // Health is how far a site has given up on a node.
@@ -47,6 +48,8 @@ type Node struct {
 
 	// Unable says why it cannot run each kind of guest that it cannot. The map is replaced, never changed.
 	Unable map[string]string `cbor:",omitempty"`
+
+	Unstored []page.Hash `cbor:",omitempty"` // as in SetUnstored; replaced, never changed
 
 	Detours []string `cbor:",omitempty"` // as in SetDetours; replaced, never changed
 }

@@ -47,7 +47,7 @@ func without[Place comparable](places []Place, place Place) []Place {
 }
 
 // room returns the first of the hosts that may run a desktop, with the first of the peers that may be its heir.
-// It takes a node that cannot run the desktop's kind of guest only if none of the others can.
+// It takes a node that cannot run the desktop only if none of the others can.
 func (s *State) room(hosts []cluster.Node, peers func(host cluster.Node) []cluster.Node, spec Spec, memory int64) (succession, error) {
 	err := s.errNoMemory
 	for _, host := range s.ableIfAny(hosts, spec) {
@@ -119,7 +119,7 @@ func (t *txn) place(d *Desktop, want cluster.Node, memory int64, stores func(clu
 	}
 	d.vacate()
 	d.Host, d.Heir = t.Member(at.host), at.heir
-	for _, n := range among(slices.Concat([]cluster.Node{at.host, at.heir}, held, t.upNodes(t.byCopies)), usable) {
+	for _, n := range among(slices.Concat([]cluster.Node{at.host, at.heir}, held, t.storingFirst(t.upNodes(t.byCopies), d.Spec)), usable) {
 		if len(d.Replicas) < Replication && indexOf(d.Replicas, n) < 0 {
 			d.Replicas = append(d.Replicas, t.Member(n))
 		}
@@ -158,7 +158,7 @@ func (t *txn) bequeath(d *Desktop) {
 }
 
 // recruit chooses the node, if any, that should become a replica next: the target of a move inside the site, a
-// node that can boot a desktop that no replica can, or a spare for a replica that is missing, gone, shunned, failing or being removed.
+// node that can boot a desktop that no replica can, or a spare for a replica that is missing, gone, shunned, failing, without its layers or being removed.
 func (t *txn) recruit(d *Desktop) {
 	joining := d.Joining
 	d.Joining, d.Leaving = "", ""
@@ -173,11 +173,13 @@ func (t *txn) recruit(d *Desktop) {
 	}
 	var worst cluster.Node
 	for _, m := range d.Replicas {
-		if m.Node != d.Host.Node && (worst == "" || health(m.Node) > health(worst) || health(m.Node) == health(worst) && !t.Failing(worst)) {
+		if m.Node != d.Host.Node && (worst == "" || health(m.Node) > health(worst) || health(m.Node) == health(worst) && !t.Failing(worst) && t.CanStore(worst, d.Spec)) {
 			worst = m.Node
 		}
 	}
-	spares := func() []cluster.Node { return append([]cluster.Node{joining}, t.upNodes(t.byCopies)...) }
+	spares := func() []cluster.Node {
+		return t.storingFirst(append([]cluster.Node{joining}, t.upNodes(t.byCopies)...), d.Spec)
+	}
 	var candidates []cluster.Node
 	if m := d.Pending(); d.Presence == Resident && m != nil && m.To == t.Site {
 		candidates = append(candidates, m.ToNode)
@@ -187,6 +189,8 @@ func (t *txn) recruit(d *Desktop) {
 	}
 	if len(d.Replicas) < Replication || health(worst) >= Sick || t.Failing(worst) {
 		candidates = append(candidates, spares()...)
+	} else if !t.CanStore(worst, d.Spec) {
+		candidates = append(candidates, slices.DeleteFunc(spares(), func(n cluster.Node) bool { return !t.CanStore(n, d.Spec) })...)
 	}
 	for _, n := range candidates {
 		if health(n) == Up && indexOf(d.Replicas, n) < 0 && (n == joining || t.storing(d.Spec, 0)(n)) {

@@ -33,6 +33,9 @@ type Image struct {
 
 	// Pushed means that the layers may not have reached the site yet.
 	Pushed bool `cbor:",omitempty"`
+
+	// Private means that it is an Upload's.
+	Private bool `cbor:",omitempty"`
 }
 
 // State is what a ledger's entries add up to. Only commands change it.
@@ -62,6 +65,8 @@ type State struct {
 	OwedMismatches []Mismatch `cbor:",omitempty"` // of moves from this site, until their desktops' sites have them
 
 	Withdrawals []Withdrawal `cbor:",omitempty"` // the latest, oldest first
+
+	Uploads []Upload `cbor:",omitempty"` // replaced, never changed
 
 	LossProofs map[cluster.Site]cluster.Proof `cbor:",omitempty"` // of those of LostSites that have one
 

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+// SetUnstored is a node's word on which layers it lacks because its disk has no room for them, or fails to write them.
+// It cannot run the desktops that lie on those, and a spare takes its place among their replicas.
+type SetUnstored struct{ Layers []page.Hash }
+
+func (SetUnstored) needs() int { return Version5 }
+
+func (c SetUnstored) apply(t *txn) error {
+	n := t.Nodes[t.by.Node]
+	n.Unstored = c.Layers
+	t.Nodes[t.by.Node] = n
+	t.editAll(func(d *Desktop) bool { // for their heirs and spares, and for those that wait for a node
+		return len(d.Replicas) > 0 && (d.Crowded || slices.ContainsFunc(d.Copies(), func(n cluster.Node) bool { return n == t.by.Node || !t.CanStore(n, d.Spec) }))
+	}, func(*Desktop) {})
+	return nil
+}
+
+// CanStore reports whether a node has a desktop's layers, or could take them as far as is known.
+func (s *State) CanStore(node cluster.Node, spec Spec) bool {
+	return !slices.ContainsFunc(spec.Layers, func(layer page.Hash) bool { return slices.Contains(s.Nodes[node].Unstored, layer) })
+}
+
+// storingFirst puts the nodes last that cannot store a desktop's layers, and otherwise keeps their order.
+func (s *State) storingFirst(nodes []cluster.Node, spec Spec) []cluster.Node {
+	able := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !s.CanStore(n, spec) })
+	return append(able, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return s.CanStore(n, spec) })...)
+}

@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+)
+
+var uploaded = Spec{ID: "ann0", MemoryBytes: 1, Image: "import", Layers: []page.Hash{{1}, {2}}, Private: true}
+
+func uploading(t *testing.T) (fixture, EndUpload, NameImage) {
+	f := newFixture(t, 3)
+	f.Version = Version5
+	f.do(BeginUpload{"import", page.Hash{2}})
+	require.True(t, f.Needed()[page.Hash{2}])
+	return f, EndUpload{f.Uploads[0]}, NameImage{"import", Image{Layers: uploaded.Layers, Private: true}}
+}
+
+func TestAnUploadThatNoDesktopTakesIsErased(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		f, end, name := uploading(t)
+		if named {
+			f.do(name)
+		}
+		require.False(t, f.Deserted(end.Upload))
+		f.join("a/1")
+		require.True(t, f.Deserted(end.Upload))
+		f.do(end)
+		require.Empty(t, f.Needed())
+		erasures := f.ErasuresOf(func(e Erasure) bool { return e.Layer == page.Hash{2} })
+		require.Len(t, erasures, 1)
+		require.Len(t, erasures[0].Nodes, 3)
+		require.ErrorIs(t, f.try(name), ErrStale)
+	}
+}
+
+func TestAnUploadIsLeftToItsNextTryAndToItsDesktop(t *testing.T) {
+	f, first, name := uploading(t)
+	f.do(BeginUpload{"import", page.Hash{2}})
+	require.ErrorIs(t, f.try(first), ErrStale)
+	f.do(name)
+	f.do(Create{Name: "ann", Spec: uploaded})
+	require.ErrorIs(t, f.try(EndUpload{f.Uploads[0]}), ErrStale, "the name may yet be refused")
+	f.do(Grant{Name: "ann", ID: uploaded.ID, Epoch: 1})
+	f.do(EndUpload{f.Uploads[0]})
+	require.Empty(t, f.Erasures)
+	require.Empty(t, f.Images)
+	require.Empty(t, f.Uploads)
+}
+
+func TestAnImageThatLosesItsNameIsNotTakenForAnErasedDisk(t *testing.T) {
+	for _, unname := range []Command{NameImage{"base", Image{Layers: []page.Hash{{3}}}}, ForgetImage{Name: "base"}} {
+		f, end, _ := uploading(t)
+		f.do(end)
+		f.do(NameImage{"base", Image{Layers: uploaded.Layers}})
+		require.NotEmpty(t, f.ErasedLayers)
+		f.do(unname)
+		require.Empty(t, f.ErasedLayers)
+	}
+}
