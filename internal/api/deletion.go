@@ -37,7 +37,7 @@ func (s *server) DeleteDesktop(ctx context.Context, q *apiv1.DeleteDesktopReques
 		d, err := s.latestRecord(ctx, trash.Name)
 		switch {
 		case err != nil:
-		case trash.For == 0:
+		case trash.For == 0 && (trash.Renew || d.Deletion == nil): // the epoch refuses it if another deletion comes first
 			erased, err := s.erase(ctx, q, d, ledger.Delete{Name: d.Name, Epoch: d.Epoch})
 			return &apiv1.DeleteDesktopResponse{Waiting: erased.GetWaiting(), UnreachableSites: erased.GetUnreachableSites()}, err
 		default:
@@ -155,15 +155,13 @@ func (s *server) erase(ctx context.Context, q client.DesktopOrder, d *ledger.Des
 
 // awaitHeard waits a while for a deletion to outlive this site, and returns the sites that it still waits for.
 func (s *server) awaitHeard(ctx context.Context, d *ledger.Desktop) []string {
+	if s.staleTwin(ctx, d) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, eraseWithin)
 	defer cancel()
 	unheard := []cluster.Site{s.self.Site()} // if the daemon is ending
-	look := func() {
-		// A site that was recovered to one node tells no other anything, and deleting is how its operator is rid of stale twins.
-		if unheard = nil; !s.Site.Agent.Directory().ReviewAwaitsNode() {
-			unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID)
-		}
-	}
+	look := func() { unheard = s.Site.Agent.State().Unheard(d.Name, d.Spec.ID) }
 	for s.Site.Do(look); len(unheard) > 0 && pause(ctx, lookEvery, nil) == nil; {
 		s.Site.Do(look)
 	}

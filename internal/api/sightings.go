@@ -46,6 +46,14 @@ func (s *server) sightingsOf(ctx context.Context, state *ledger.State, match fun
 	return s.sightingsAt(ctx, append(state.Lost(), state.Site), names)
 }
 
+// staleTwin reports whether this site was recovered to one node, and another owns the desktop. The end of such a twin is nobody else's business.
+func (s *server) staleTwin(ctx context.Context, d *ledger.Desktop) bool {
+	var alone bool
+	s.Site.Do(func() { alone = s.Site.Agent.Directory().ReviewAwaitsNode() })
+	owns := func(r recovery.Report) bool { return r.Owned && r.ID == d.Spec.ID }
+	return alone && slices.ContainsFunc(s.sightingsAt(ctx, []cluster.Site{s.self.Site()}, []string{d.Name}).ByName[d.Name], owns)
+}
+
 // tellStandbys gives the sites that hold standbys the latest word of their desktops.
 func (s *server) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	news := known.News()

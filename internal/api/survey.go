@@ -107,6 +107,10 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 			troubles.Add("users are kept out of these until one of their names' registrars has answered, since a restore may have brought ended tokens back "+
 				"(a new token from 'driftdesk token issue' works at once)", d.Name)
 		}
+		if d.Deletion.Reprieved() {
+			troubles.Add("these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+
+				"(decide with 'driftdesk desktop restore', 'erase' or 'delete --keep')", d.Name)
+		}
 		if d.InUse() {
 			status.Desktops++
 		}

@@ -30,7 +30,7 @@ If it has standbys and no other site confirms, the command ends with code 4. Its
   driftdesk desktop delete alice --keep 30d`,
 		Args: takes("NAME"),
 	}
-	var keep config.Duration
+	var keep config.Retention
 	cmd.Flags().TextVar(&keep, "keep", keep, "for what `TIME` from now it can be restored; 0 erases it at once (default the nodes' keep_deleted, a week unless set)")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		q := &apiv1.DeleteDesktopRequest{Name: args[0]}

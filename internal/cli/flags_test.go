@@ -16,3 +16,10 @@ func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
 	}
 	assert.Nil(t, node.request())
 }
+
+func TestSixMonthsAreNotTakenForSixMinutes(t *testing.T) {
+	node := &fakeNode{desktop: alice()}
+	fakeCluster(t, node, &fakeNode{})
+	assert.Contains(t, invoke(t.Context(), "desktop delete alice --keep 6m").stderr, "months or minutes")
+	assert.Nil(t, node.request())
+}

@@ -40,6 +40,12 @@ type Deletion struct {
 	Count Count `cbor:",omitzero"`
 }
 
+// indefinitely is 146 years. It is a time, and no flag, so that it holds at a site of any version.
+const indefinitely time.Duration = 1 << 62
+
+// Reprieved reports whether the desktop is kept until an operator decides.
+func (d *Deletion) Reprieved() bool { return d != nil && d.For == indefinitely }
+
 func (d *Deletion) unchecked(by cluster.Node) bool { return d.Dater != "" && d.Dater != by }
 
 // awaits reports whether the node's clock has anything to add.
@@ -86,6 +92,7 @@ func (c Trash) apply(t *txn) error {
 		d.Deletion = &Deletion{By: t.actor, At: t.now, For: c.For, Until: t.now.Add(c.For), Dater: t.by.Node, Count: t.beginCount(c.For)}
 		if d.renew(t.Index); was != nil {
 			d.Deletion.By, d.Deletion.At = was.By, was.At
+			t.noteKept(d)
 			return nil
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
@@ -130,15 +137,23 @@ func (c Undelete) apply(t *txn) error {
 		if d.Deletion != nil {
 			d.Deletion = nil
 			d.renew(t.Index)
+			t.noteKept(d)
 		}
 		return nil
 	})
 }
 
+// noteKept tells the registrars of an order that has changed a deletion, so that a review finds out if the ledger loses it.
+func (t *txn) noteKept(d *Desktop) {
+	if t.Version >= Version5 {
+		t.announce(d)
+	}
+}
+
 // Unattested returns the deleted desktops that wait for a node's word on the time, given what its clock shows.
 func (s *State) Unattested(node cluster.Node, now time.Time) (names []string) {
 	for name := range s.deleted {
-		if s.Desktops[name].Deletion.awaits(node, now) {
+		if d := s.Desktops[name]; !d.Held && d.Deletion.awaits(node, now) {
 			names = append(names, name)
 		}
 	}
@@ -150,13 +165,13 @@ func (s *State) Unattested(node cluster.Node, now time.Time) (names []string) {
 func (s *State) Restorable() int { return len(s.deleted) }
 
 // Attest is a node's word on the time. It takes two nodes' to begin a deleted desktop's time,
-// and two to end it, so that one clock that is wrong either way loses no disk.
+// and two to end it, so that one clock that is wrong either way loses no disk. None counts while the desktop is held.
 type Attest struct{ Name string }
 
 func (c Attest) apply(t *txn) error {
 	return t.editSettled(c.Name, func(d *Desktop) error {
 		node := t.by.Node
-		if d.Deletion == nil || !d.Deletion.awaits(node, t.now) {
+		if d.Deletion == nil || !d.Deletion.awaits(node, t.now) || d.Held && t.Version >= Version5 {
 			return ErrStale
 		}
 		d.Deletion = new(*d.Deletion)

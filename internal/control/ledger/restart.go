@@ -46,10 +46,13 @@ func (t *txn) yield(elsewhere []Sighting) {
 	}
 }
 
-// reprieve gives a deleted desktop its whole time again, since a lost entry may have restored it.
+// reprieve keeps a deleted desktop until an operator decides, since a lost entry may have restored it, or kept it longer.
+// Before Version5 it only gets its whole time again.
 func (t *txn) reprieve(d *Desktop) {
 	if d.Deletion != nil {
-		d.Deletion = new(*d.Deletion)
+		if d.Deletion = new(*d.Deletion); t.Version >= Version5 {
+			d.Deletion.For = indefinitely
+		}
 		d.Deletion.recount(t.now)
 		d.Deletion.Count = t.beginCount(d.Deletion.For)
 	}

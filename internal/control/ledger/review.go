@@ -76,6 +76,9 @@ func (c Vouch) apply(t *txn) error {
 
 // distrust follows a sign that the site was restored. Its files may only have been moved, so that is no proof, and no epoch is lifted.
 func (t *txn) distrust() {
+	if t.Version >= Version5 { // also at a cluster's only site, whose review ends at once
+		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Deletion != nil && !d.Deletion.Reprieved() }, t.reprieve)
+	}
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false
 		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && !d.Held }, func(d *Desktop) { d.Held = true })

@@ -53,7 +53,7 @@ type Node struct {
 	StandbyQuota  Size         `toml:"standby_quota,omitempty"`  // disk for desktops that run elsewhere; zero means whatever its own desktops do not need
 	ScrubEvery    Duration     `toml:"scrub_every,omitempty"`    // how often each layer is read through for rot
 	CollectAfter  Duration     `toml:"collect_after,omitempty"`  // how long a layer that nothing needs is kept
-	KeepDeleted   Duration     `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
+	KeepDeleted   Retention    `toml:"keep_deleted,omitempty"`   // how long a deleted desktop can be restored, unless its deletion says
 	Tracker       string       `toml:"tracker,omitempty"`        // how dirty pages are found: "auto", "kernel" or "compare"
 	QEMU          string       `toml:"qemu,omitempty"`           // the program that runs virtual machines: a path, or a name on the PATH
 	OnTime        Duration     `toml:"on_time,omitempty"`        // how soon after its request a move is due, in the user's day
@@ -109,7 +109,7 @@ func Defaults() (Node, error) {
 		UplinkMbit:    DefaultUplinkMbit,
 		ScrubEvery:    Duration(7 * 24 * time.Hour),
 		CollectAfter:  Duration(24 * time.Hour),
-		KeepDeleted:   Duration(7 * 24 * time.Hour),
+		KeepDeleted:   Retention(7 * 24 * time.Hour),
 		Tracker:       "auto",
 		QEMU:          "qemu-system-x86_64",
 		QEMUAccel:     "tcg",

@@ -25,9 +25,11 @@ func (d Duration) String() string { return time.Duration(d).String() }
 // MarshalText returns the duration with its unit.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
+var minutes = regexp.MustCompile(`min(\d|$)`)
+
 // UnmarshalText reads a duration with its unit.
 func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := str2duration.ParseDuration(string(text))
+	parsed, err := str2duration.ParseDuration(minutes.ReplaceAllString(string(text), "m$1"))
 	if err != nil || parsed < 0 {
 		return fmt.Errorf(`%.40q is not a duration such as "250ms", "30s", "1h30m" or "7d"`, text)
 	}
@@ -37,6 +39,25 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // UnmarshalTOML keeps the decoder from taking a bare 30 as nanoseconds.
 func (d *Duration) UnmarshalTOML(raw []byte) error { return unmarshalAsText(d, raw) }
+
+// A Retention is a Duration for which data is kept. People write "6m" for months there, so an m must stand beside hours or seconds.
+type Retention Duration
+
+var monthsOrMinutes = regexp.MustCompile(`^[^hs]*m([^his][^hs]*)?$`)
+
+// MarshalText returns the time with its unit.
+func (r Retention) MarshalText() ([]byte, error) { return Duration(r).MarshalText() }
+
+// UnmarshalText reads a time with its unit.
+func (r *Retention) UnmarshalText(text []byte) error {
+	if monthsOrMinutes.Match(text) {
+		return fmt.Errorf(`%.40q could be months or minutes: write days, as in "180d", or minutes as in "6min"`, text)
+	}
+	return (*Duration)(r).UnmarshalText(text)
+}
+
+// UnmarshalTOML keeps the decoder from taking a bare 30 as nanoseconds.
+func (r *Retention) UnmarshalTOML(raw []byte) error { return unmarshalAsText(r, raw) }
 
 // A Size is a number of bytes that is written with a unit, such as "256MiB" or "1.5 GB", or bare. It is never negative.
 // A lone letter is binary, so "2G" is what it is to QEMU and systemd.

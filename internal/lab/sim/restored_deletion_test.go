@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestADeletionFromABackupDoesNotRunOut(t *testing.T) {
+	const keep = 8 * time.Second
+	for name, since := range map[string]func(stage) *order{
+		"brought back": func(s stage) *order { return s.d.restore() },
+		"kept longer":  func(s stage) *order { return s.d.trash(week) },
+	} {
+		for when, silence := range map[string]time.Duration{"in touch": 0, "cut off": 3 * keep} {
+			t.Run(name+", "+when, func(t *testing.T) {
+				play(t, func(s stage) {
+					require.NoError(s, s.wait(s.d.trash(keep)))
+					s.run(time.Second)
+					backups := s.backups()
+					require.NoError(s, s.wait(since(s)))
+					s.run(2 * time.Second)
+					s.powerCut("a", func(n *node) { n.fs = backups[n] })
+					cut := s.cut("a", "", bothWays)
+					s.run(silence)
+					cut.heal()
+					s.run(3 * keep)
+					s.comesBack()
+				})
+			})
+		}
+	}
+}
+
+func TestADeletionRunsOutAfterAPowerCut(t *testing.T) {
+	play(t, func(s stage) {
+		require.NoError(s, s.wait(s.d.trash(8*time.Second)))
+		s.run(time.Second)
+		s.powerCut("a", func(*node) {})
+		s.until("the disk is gone", time.Minute, func() bool { return len(s.copies("")) == 0 })
+	})
+}
+
+func TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt(t *testing.T) {
+	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
+		s.upgrades(s.site("a")...)
+		s.upgrades(s.site("b")[1:]...)
+		s.checkpoints()
+		backups, disk := s.backups(), s.d.disk.clone()
+		s.keepsWriting(time.Second)
+		s.checkpoints()
+		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
+		require.NoError(s, s.wait(s.d.trash(week)))
+		s.run(soon)
+		s.upgrades(s.site("b")[0])
+		s.run(soon)
+		s.hasSetLaterAside(s.site("b")[1:]...)
+		s.d.remove()
+	})
+}

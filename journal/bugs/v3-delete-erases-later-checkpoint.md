@@ -1,0 +1,16 @@
+# A deletion erased a later checkpoint at a site in protocol version 3
+
+**Found by** the author of the fix that it limited, from reading.
+
+**How it showed.** A site was restored, and a desktop there was deleted. Its standby's site, which one absent node held in version 3, erased the checkpoint that had the only copy of the later writes.
+
+**Cause.** Such a ledger cannot record the lineage that comes with a deletion, and heeded the deletion without it.
+
+**Fix.** Each of the standby's nodes judges its checkpoint by that lineage, and leaves the deletion unanswered if it is later, until the site is upgraded. An erasure is still heeded at once.
+Holding every deletion was tried first, and the simulation showed standbys that outstayed a mere power cut.
+
+**Cost.** The standby stays until then, and `desktop deleted` lists it.
+
+**What is left.** If one of the standby's nodes has no checkpoint from after the backup, it heeds the deletion for all. This takes a site that has not finished the upgrade before last.
+
+**Test.** `TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt`.
