@@ -29,6 +29,9 @@ type Export struct {
 
 	// Size is that of a disk which had been grown, if there is no label to say so.
 	Size int64
+
+	// Unchecked builds on Image although there is no label to compare it with.
+	Unchecked bool
 }
 
 // Exported says what an Export has found.
@@ -46,8 +49,8 @@ type Exported struct {
 
 // To writes the disk to an empty raw file.
 func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
-	if got.Label, err = copies.ReadLabel(vfs.OS, e.Folder); err != nil && e.Image == nil {
-		return got, fmt.Errorf("the folder does not say which image it lies on, so give that with --image: %w", err)
+	if got.Label, err = copies.ReadLabel(vfs.Reading, e.Folder); err != nil && (e.Image == nil || !e.Unchecked) {
+		return got, fmt.Errorf("the folder does not say which image it lies on, and any other would corrupt the disk, so give the right one with --image and --unchecked: %w", err)
 	}
 	scratch, err := os.MkdirTemp(filepath.Dir(f.Name()), ".driftdesk-export-") // a library tidies its own folder, and only reads the others
 	if err != nil {
@@ -58,7 +61,7 @@ func (e Export) To(ctx context.Context, f *os.File) (got Exported, err error) {
 	if err != nil {
 		return got, err
 	}
-	overlay, err := copies.OpenCopy(vfs.OS, e.Folder, hashtree.MaxPages*page.Size)
+	overlay, err := copies.OpenCopy(vfs.Reading, e.Folder, hashtree.MaxPages*page.Size)
 	if err != nil {
 		return got, err
 	}

@@ -11,12 +11,19 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
-func (osFS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|os.O_TRUNC) }
-func (osFS) Open(path string) (File, error)   { return openFile(path, 0) }
+func (osFS) Create(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
+func (osFS) Open(path string) (File, error)   { return openFile(path, os.O_RDWR) }
 func (osFS) Remove(path string) error         { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error      { return os.RemoveAll(path) }
 func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
 func (osFS) Link(from, to string) error       { return os.Link(from, to) }
+
+// Reading is OS, but its Open asks for no right to write, so it works on a volume that is read-only.
+var Reading FS = readingFS{}
+
+type readingFS struct{ osFS }
+
+func (readingFS) Open(path string) (File, error) { return openFile(path, os.O_RDONLY) }
 
 func (osFS) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)
@@ -54,7 +61,7 @@ func (osFS) SyncDir(dir string) error {
 type osFile struct{ *os.File }
 
 func openFile(path string, flags int) (File, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
+	"reflect"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -45,16 +46,27 @@ func (l Label) write(fs vfs.FS, dir string) error {
 	return vfs.WriteFile(fs, path.Join(dir, labelFile), data)
 }
 
-// syncLabel has the replica's folder labelled, and again when its disk has grown or its user has changed. Nothing waits for that.
+// labelOf returns the label that follows was, which may be nil. The record of a desktop that has left has no user,
+// so its label keeps the one that it left with, until the site hears of another.
+func labelOf(rec *ledger.Desktop, was *Label) *Label {
+	l := &Label{rec.Name, rec.User, rec.Spec}
+	if heard := rec.HandedOver.Handover; rec.Presence != ledger.Resident && was != nil && was.ID == l.ID && (heard.ID != l.ID || heard.User == was.User) {
+		l.User = was.User
+	}
+	return l
+}
+
+// syncLabel has the replica's folder labelled, and again when its spec or its user has changed. Nothing waits for that.
 func (h *Holding) syncLabel() {
 	rec := h.record
 	if h.replica == nil || !h.replica.Usable() || h.replica.Err() != nil || !h.Fits() {
 		return
 	}
-	if l := h.label; l != nil && l.ID == rec.Spec.ID && l.DiskBytes == rec.Spec.DiskBytes && (rec.User == "" || l.User == rec.User) {
+	l := labelOf(rec, h.label)
+	if reflect.DeepEqual(l, h.label) {
 		return
 	}
-	h.label = &Label{h.name, rec.User, rec.Spec}
+	h.label = l
 	if h.folders.unlabelled = append(h.folders.unlabelled, *h.label); len(h.folders.unlabelled) == 1 {
 		h.folders.writeLabels()
 	}

@@ -96,11 +96,12 @@ func TestDisksAreSavedFromASiteThatHasLostEveryLedger(t *testing.T) {
 	require.NoFileExists(t, file+"5")
 	require.NoError(t, os.Remove(filepath.Join(moved, "label")))
 	short := w.write("short.raw", w.read(base)[:page.Size]) // as if the disk had been grown from that
-	grown := []string{"node", "export", moved, file + "6", "--image", short, "--format", "raw"}
+	grown := []string{"node", "export", moved, file + "6", "--image", short, "--format", "raw", "--unchecked"}
 	require.Contains(t, w.on(desk).run(grown...).stderr, "give its size with --size")
 	require.Contains(t, w.must(append(grown, "--size", strconv.Itoa(len(disk.want)))...), "could not be checked")
 	require.Len(t, w.read(file+"6"), len(disk.want))
-	w.must("node", "export", moved, file+"3", "--image", base)
+	require.Contains(t, w.on(desk).run("node", "export", moved, file+"3", "--image", base).stderr, "--unchecked")
+	w.must("node", "export", moved, file+"3", "--image", base, "--unchecked")
 	require.Equal(t, disk.want, w.read(file+"3"))
 
 	for _, name := range w.Nodes(north) {
