@@ -119,6 +119,11 @@ func (s *server) residents(ctx context.Context, q *apiv1.ListDesktopsRequest) ([
 				views = append(views, s.viewOf(state, d))
 			}
 		}
+		for name, claim := range state.Claims { // a search for twins must find a desktop that is about to exist
+			if q.GetAnyCase() && q.GetNamesOnly() && matches(q.GetUser(), claim.User) && matches(q.GetName(), name) {
+				desktops = append(desktops, &apiv1.Desktop{Name: name, User: claim.User})
+			}
+		}
 	})
 	for _, v := range views {
 		desktops = append(desktops, s.describe(v))

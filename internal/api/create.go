@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -33,6 +34,8 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		return nil, err
 	}
 	q.Site = string(site)
+	ctx, release := context.WithCancel(ctx) // of the names that create holds
+	defer release()
 	id := desktopID(q.GetName(), q.GetRequestId())
 	switch d := s.Site.Record(q.GetName()); {
 	case d.Presence == ledger.Resident && d.Spec.ID == id:
@@ -57,14 +60,16 @@ func (s *server) CreateDesktop(ctx context.Context, q *apiv1.CreateDesktopReques
 		}
 	}
 	return atDesktop(ctx, s, peer.CreateDesktop, q, func() (*apiv1.CreateDesktopResponse, error) {
-		if q.GetUser() != "" {
-			first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
-			if err := s.assignUnlessOvertaken(ctx, first, false); err != nil {
-				return nil, err
-			}
+		first := &apiv1.AssignDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: revisionOf(&ledger.Desktop{Spec: ledger.Spec{ID: id}})}
+		if err := errIfAnother(first, s.Site.Record(q.GetName())); err != nil {
+			return nil, err
+		}
+		ofUser, err := s.assignCreated(ctx, first)
+		if err != nil {
+			return nil, err
 		}
 		d, err := s.booted(ctx, q.GetName())
-		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: notice(q, d)}, err
+		return &apiv1.CreateDesktopResponse{Desktop: d, Notice: strings.Trim(notice(q, d)+"; "+ofUser, "; ")}, err
 	})
 }
 
@@ -92,14 +97,14 @@ func desktopID(name, request string) string {
 
 // create returns once the name has been granted to the desktop with the spec's ID.
 func (s *server) create(ctx context.Context, spec ledger.Spec, q *apiv1.CreateDesktopRequest) error {
-	if err := s.checkNewDesktop(ctx, q); err != nil {
+	if err := s.reserveNames(ctx, q); err != nil {
 		return err
 	}
 	name, id := q.GetName(), spec.ID
 	if err := s.errIfRecoverable(ctx, name); err != nil {
 		return err
 	}
-	order := ledger.Create{Name: name, Spec: spec}
+	order := ledger.Create{Name: name, Spec: spec, User: q.GetUser()}
 	if key, seen, err := seenDesktop(q); err != nil {
 		return err
 	} else if seen != nil && key != name {

@@ -68,11 +68,12 @@ func (s *server) RestoreDesktop(ctx context.Context, q *apiv1.RestoreDesktopRequ
 		if err == nil {
 			err = s.change(ctx, q, ledger.Undelete{Name: was.Name, Epoch: was.Epoch})
 		}
+		var notice string
 		if now := s.Site.Record(q.GetName()); err == nil && now.User != "" && !now.AssignedSinceRestore() { // a repeat changes nothing
-			err = s.assignUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: now.Name, User: now.User, Seen: revisionOf(now)}, true)
+			notice, err = s.assignRestored(ctx, now)
 		}
 		d, err := s.describeAfter(q.GetName(), err)
-		return &apiv1.RestoreDesktopResponse{Desktop: d}, err
+		return &apiv1.RestoreDesktopResponse{Desktop: d, Notice: notice}, err
 	})
 }
 

@@ -71,6 +71,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		User: v.User, HomeSite: string(v.Commute.Home), WorkSite: string(v.Commute.Work),
 		LeavesHome: describeTimeOfDay(v.Commute.LeavesHome), LeavesWork: describeTimeOfDay(v.Commute.LeavesWork), Deletion: describeDeletion(v.Deletion),
 		PoweredOff: v.PoweredOff, DiskWaitsFor: v.HeldUp(), Trouble: v.trouble(),
+		Revision: describedRevision(v.Desktop), UserGeneration: v.Generation, IntendedUser: v.Intended,
 	}
 	if !v.failover.IsZero() && d.GetTrouble() != "" {
 		d.FailsOver = timestamppb.New(v.failover)
@@ -82,6 +83,7 @@ func (v view) describe(p send.Progress) *apiv1.Desktop {
 		d.Pin = &apiv1.Pin{Operator: pin.By, Reason: pin.Reason, Since: timestamppb.New(pin.Since)}
 	}
 	for _, t := range v.Tokens {
+		t.Generation = v.Generation
 		d.Tokens = append(d.Tokens, describeToken(v.User, t, v.Name))
 	}
 	for _, site := range v.likelySites() {
@@ -158,7 +160,7 @@ func (v view) describeMove(m *ledger.Move, p send.Progress) *apiv1.Move {
 
 func describeToken(user string, t ledger.Token, desktops ...string) *apiv1.Token {
 	return &apiv1.Token{
-		Id: t.ID.String(), User: user, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
+		Id: t.ID.String(), User: user, UserGeneration: t.Generation, State: tokenState(t.Revoked, t.ID.Expires()), Desktops: desktops,
 		Issued: timestamppb.New(t.Issued), IssuedBy: t.IssuedBy, Expires: timestamppb.New(t.ID.Expires()),
 	}
 }

@@ -48,6 +48,7 @@ var codes = []struct {
 	{ledger.ErrPinned, connect.CodeFailedPrecondition},
 	{ledger.ErrOperatorMove, connect.CodeFailedPrecondition},
 	{ledger.ErrOtherUser, connect.CodeFailedPrecondition},
+	{ledger.ErrOccupied, connect.CodeFailedPrecondition},
 	{ledger.ErrTooManyMoves, connect.CodeResourceExhausted},
 	{ledger.ErrTooManyTokens, connect.CodeResourceExhausted},
 	{roster.ErrBadToken, connect.CodeUnauthenticated},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -117,7 +118,7 @@ func (s *server) WatchMove(ctx context.Context, q *apiv1.WatchMoveRequest, strea
 // watch gives each state of a move to tell until the move has ended, or this node no longer answers for the desktop.
 func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Move) error) error {
 	var progress send.Progress
-	pending := time.Now()
+	pending, asker := time.Now(), rand.Uint64()
 	var queued bool
 	defer s.crowd.watch()()
 	return s.untilEvery(ctx, name, func() time.Duration { return s.crowd.lookAgain(queued) }, func() (bool, error) {
@@ -125,7 +126,7 @@ func (s *server) watch(ctx context.Context, name, id string, tell func(*apiv1.Mo
 		if err != nil {
 			return false, err
 		}
-		err = s.checkToken(ctx, name)
+		err = s.checkToken(ctx, name, asker)
 		undecided := errors.Is(err, ledger.ErrUndecided) // which only a prompt second look decides
 		if err != nil && !undecided {
 			return false, err

@@ -79,6 +79,11 @@ func revisionOf(d *ledger.Desktop) string {
 	return revision{map[string]uint64{d.Spec.ID: d.Revision()}, time.Now()}.String()
 }
 
+// describedRevision is revisionOf with no date, so that a description changes only when its desktop does.
+func describedRevision(d *ledger.Desktop) string {
+	return revision{map[string]uint64{d.Spec.ID: d.Revision()}, time.UnixMicro(0)}.String()
+}
+
 // seenDesktop reads the revision of an order for a desktop.
 func seenDesktop(q client.Order) (id string, _ *ledger.Seen, _ error) {
 	r, err := parseRevision(q.GetSeen())

@@ -107,6 +107,7 @@ type server struct {
 	self       cluster.Node
 	peers      *client.Transport
 	crowd      *crowd
+	holds      holds
 	recovering sync.Mutex // held by the call that is surveying the site
 	readings   memo[reading, recovery.Risks]
 	accepted   memo[uint64, *acceptance] // by the count in their revisions

@@ -49,15 +49,19 @@ func (s *server) IssueToken(ctx context.Context, q *apiv1.IssueTokenRequest) (*a
 	}
 	answer := &apiv1.IssueTokenResponse{Token: new(apiv1.Token)}
 	var names []string
+	revisions := map[string]string{}
 	for _, d := range desktops {
+		revisions[d.GetName()] = d.GetRevision()
 		if names = append(names, d.GetName()); q.GetPlan() {
 			continue
 		}
-		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName()}); err != nil {
+		if answer, err = s.IssueToken(ctx, &apiv1.IssueTokenRequest{User: q.GetUser(), TokenId: q.GetTokenId(), Name: d.GetName(), Seen: d.GetRevision()}); err != nil {
 			return nil, err
 		}
 	}
-	answer.Token.Desktops, answer.UnreachableSites = names, unreachable
+	if answer.Token.Desktops, answer.UnreachableSites = names, unreachable; q.GetPlan() {
+		answer.Revisions = revisions
+	}
 	return answer, nil
 }
 
@@ -130,6 +134,7 @@ func tokensOf(desktops []*apiv1.Desktop, recorded ...*apiv1.Token) (tokens []*ap
 			seen[key], tokens = t, append(tokens, t)
 		}
 		seen[key].State = max(seen[key].GetState(), t.GetState())
+		seen[key].UserGeneration = max(seen[key].GetUserGeneration(), t.GetUserGeneration()) // a site in protocol version 4 keeps none
 		return seen[key]
 	}
 	for _, d := range desktops {

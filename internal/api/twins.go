@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,18 +23,28 @@ func errIfTwin(kind, name, twin string) error {
 	return errorf(connect.CodeAlreadyExists, "%s %s differs only in letter case from %s, which exists: use that spelling, or another name", kind, name, twin)
 }
 
-// checkNewDesktop refuses a desktop whose name, or whose user's, has a twin.
-func (s *server) checkNewDesktop(ctx context.Context, q *apiv1.CreateDesktopRequest) error {
+// reserveNames refuses a desktop whose name, or whose user's, has a twin. No twin of either is made until ctx ends.
+func (s *server) reserveNames(ctx context.Context, q *apiv1.CreateDesktopRequest) error {
 	if q.GetNamesChecked() {
 		return nil
 	}
 	var checks errgroup.Group
-	checks.Go(func() error { return errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())) })
+	checks.Go(func() error { return s.reserveUser(ctx, q.GetUser()) })
 	checks.Go(func() error {
+		contested := s.hold(ctx, "desktop", q.GetName())
 		like := s.listAlike(ctx, &apiv1.ListDesktopsRequest{Name: q.GetName(), WithDeleted: true})
-		return errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName)))
+		return cmp.Or(errIfTwin("desktop", q.GetName(), cluster.Twin(q.GetName(), each(like, (*apiv1.Desktop).GetName))), contested)
 	})
 	return checks.Wait()
+}
+
+// reserveUser is reserveNames for a user alone.
+func (s *server) reserveUser(ctx context.Context, user string) error {
+	if user == "" {
+		return nil
+	}
+	contested := s.hold(ctx, "user", user)
+	return cmp.Or(errIfTwin("user", user, s.twinUser(ctx, user)), contested)
 }
 
 func (s *server) checkNewImage(ctx context.Context, name string) error {

@@ -104,7 +104,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 	}
 	id, began := callerOf(ctx).id, time.Now()
 	for _, until := range []time.Duration{lookAgainAfter, refuseAfter} {
-		if err := s.checkToken(ctx, ""); err != nil {
+		if err := s.checkToken(ctx, "", 0); err != nil {
 			return err
 		}
 		found, err := loop.Await(ctx, s.Site.Real, func(done func(directory.Located, error)) { s.Site.Agent.Directory().Vouch(name, id, done) })
@@ -127,7 +127,7 @@ func (s *server) admitUser(ctx context.Context, name string) error {
 }
 
 // checkToken says why the caller's token has ended, if this node can tell. With no desktop, it goes by the token alone, and is never undecided.
-func (s *server) checkToken(ctx context.Context, desktop string) (err error) {
-	s.Site.Do(func() { err = s.Site.Agent.Access().CheckToken(desktop, callerOf(ctx).id) })
+func (s *server) checkToken(ctx context.Context, desktop string, asker uint64) (err error) {
+	s.Site.Do(func() { err = s.Site.Agent.Access().CheckToken(desktop, callerOf(ctx).id, asker) })
 	return err
 }

@@ -1,14 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 const maxReason = 200
@@ -25,40 +26,81 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		return nil, err
 	}
 	return atDesktop(ctx, s, peer.AssignDesktop, q, func() (*apiv1.AssignDesktopResponse, error) {
-		if err := errIfTwin("user", q.GetUser(), s.twinUser(ctx, q.GetUser())); err != nil {
+		holding, release := context.WithCancel(ctx)
+		defer release()
+		if err := s.reserveUser(holding, q.GetUser()); err != nil {
 			return nil, err
 		}
-		d, err := s.describeAfter(q.GetName(), s.assign(ctx, q, false))
-		return &apiv1.AssignDesktopResponse{Desktop: d}, err
+		c, _, err := s.assignment(ctx, q)
+		c.Vacant = !q.GetKeepMemory()
+		if err = cmp.Or(err, s.errIfOccupied(ctx, q, c)); err != nil {
+			return nil, err
+		}
+		if err := s.change(ctx, q, c); err != nil {
+			return nil, err
+		}
+		v, err := s.anyView(q.GetName())
+		if err != nil {
+			return nil, err
+		}
+		return &apiv1.AssignDesktopResponse{Desktop: s.describe(v)}, nil
 	})
 }
 
-// assign gives a desktop to a user, with their live tokens from the sites that can be reached. The ledger goes on asking the rest.
-// One that is revoked meanwhile does no harm, since its revocation comes to every site. Undeleted is as in ledger.SetUser.
-func (s *server) assign(ctx context.Context, q *apiv1.AssignDesktopRequest, undeleted bool) error {
-	c := ledger.SetUser{Name: q.GetName(), User: q.GetUser(), Undeleted: undeleted}
-	if c.User != "" {
-		found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: c.User, WithTokens: !undeleted})
-		for _, site := range found.GetUnreachableSites() {
-			c.Unasked = append(c.Unasked, cluster.Site(site))
-		}
-		for _, t := range tokensOf(found.GetDesktops(), found.GetTokens()...) {
-			id, err := pki.ParseTokenID(t.GetId())
-			if err != nil {
-				return fmt.Errorf("user %s has a bad token: %w", c.User, err)
-			}
-			if t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE {
-				c.Tokens = append(c.Tokens, ledger.Token{ID: id, Issued: t.GetIssued().AsTime(), IssuedBy: t.GetIssuedBy()})
-			}
-		}
+// errIfOccupied makes the ledger's check, which one in protocol version 4 does not.
+func (s *server) errIfOccupied(ctx context.Context, q *apiv1.AssignDesktopRequest, c ledger.SetUser) error {
+	v, err := s.anyView(q.GetName())
+	if err != nil {
+		return err
+	} else if err := c.ErrIfOccupied(v.Desktop); err != nil {
+		return cmp.Or(s.errIfOvertaken(ctx, q, c), err)
 	}
-	c.Tokens = c.Tokens[max(len(c.Tokens)-ledger.MaxTokens, 0):]
-	return s.change(ctx, q, c)
+	return nil
 }
 
-// assignUnlessOvertaken is assign as the last step of another order, which has done its work even if a later one has chosen another user.
-func (s *server) assignUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest, undeleted bool) error {
-	if err := s.assign(ctx, q, undeleted); !errors.Is(err, ledger.ErrOvertaken) {
+// assignment returns the command that gives a desktop to a user, with their live tokens from the sites that can be reached. The ledger goes on asking the rest.
+// One that is revoked meanwhile does no harm, since its revocation comes to every site.
+func (s *server) assignment(ctx context.Context, q *apiv1.AssignDesktopRequest) (ledger.SetUser, namesakes, error) {
+	if q.GetUser() == "" {
+		return ledger.SetUser{Name: q.GetName()}, namesakes{}, nil
+	}
+	found := s.namesakes(ctx, q.GetUser())
+	c, err := found.give(q.GetName(), found.generationFor(s.Site.Record(q.GetName()), q.GetSameUser(), time.Now()))
+	return c, found, err
+}
+
+// assignCreated gives a new desktop to its user, and says if that name's tokens were left out.
+func (s *server) assignCreated(ctx context.Context, q *apiv1.AssignDesktopRequest) (notice string, _ error) {
+	c, found, err := s.assignment(ctx, q)
+	if err != nil || c.User == "" {
+		return "", err
+	}
+	if len(c.Tokens) == 0 && len(found.liveTokens(found.latest())) > 0 {
+		notice = fmt.Sprintf("user %s had no desktop, so is taken to be new, and that name's tokens do not open this one: see 'driftdesk token issue', or 'driftdesk desktop assign --same-user'", c.User)
+	}
+	return notice, s.changeUnlessOvertaken(ctx, q, c)
+}
+
+// assignRestored gives a desktop that has just been restored the tokens that open its user's others. It may be a leaver's, restored for its files.
+// If the name has a new user by now, it gives the desktop to nobody, and says so.
+func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice string, _ error) {
+	q, found := &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, s.namesakes(ctx, d.User)
+	if others := found.present(d.Name); len(others) > 0 && !slices.Contains(others, d.Generation) {
+		notice = fmt.Sprintf("%s belongs to nobody, since the name %s may have gone to someone else: see 'driftdesk desktop assign'", d.Name, d.User)
+		return notice, s.changeUnlessOvertaken(ctx, q, ledger.SetUser{Name: d.Name})
+	}
+	found.recorded = nil
+	c, err := found.give(d.Name, d.Generation)
+	if err != nil {
+		return "", err
+	}
+	c.Undeleted = true
+	return "", s.changeUnlessOvertaken(ctx, q, c)
+}
+
+// changeUnlessOvertaken is the last step of another order, which has done its work even if a later one has chosen another user.
+func (s *server) changeUnlessOvertaken(ctx context.Context, q *apiv1.AssignDesktopRequest, c ledger.SetUser) error {
+	if err := s.change(ctx, q, c); !errors.Is(err, ledger.ErrOvertaken) {
 		return err
 	}
 	return nil

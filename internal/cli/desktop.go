@@ -64,6 +64,7 @@ func desktopCommand(verb, short string, plain func(io.Writer, *apiv1.Desktop),
 		if err != nil {
 			return err
 		}
+		printNotice(cmd, answer)
 		return output(answer.GetDesktop(), func(w io.Writer) { plain(w, answer.GetDesktop()) })
 	})
 }

@@ -48,6 +48,9 @@ so the command may be run again. 'desktop ready' shows how far the copying has c
 			return err
 		}
 		found, err := takeInventory(cmd.Context(), api)
+		if err == nil {
+			err = found.addLost(cmd.Context(), api)
+		}
 		if err != nil {
 			return fmt.Errorf("cannot check %s: %w", path, err)
 		}

@@ -29,6 +29,7 @@ type inventory struct {
 	drained  map[string]bool
 	images   []*apiv1.Image
 	desktops map[string]*apiv1.Desktop
+	lost     map[string]bool // the names that are kept for desktops which may be recovered
 	content  func(*apiv1.Image) (choice.Content, error)
 
 	siteNames, imageNames, desktopNames, userNames spelling
@@ -63,6 +64,16 @@ func takeInventory(ctx context.Context, api *client.Client) (*inventory, error) 
 		v.userNames.add(d.GetUser())
 	}
 	return v, cmp.Or(err, incomplete(desktops.GetUnreachableSites()), incomplete(images.GetUnreachableSites()))
+}
+
+// addLost adds the desktops that were lost with a site, and of which another has a copy.
+func (v *inventory) addLost(ctx context.Context, api *client.Client) error {
+	list, err := api.ListLostDesktops(ctx, &apiv1.ListLostDesktopsRequest{})
+	v.lost = map[string]bool{}
+	for _, d := range list.GetDesktops() {
+		v.lost[d.GetName()] = v.lost[d.GetName()] || len(d.GetStandbySites()) > 0
+	}
+	return cmp.Or(err, incomplete(list.GetUnreachableSites()))
 }
 
 // inspectOnce asks about each image once, whichever sites have it.
@@ -165,6 +176,8 @@ func (v *inventory) check(s step) error {
 		return fmt.Errorf("desktop %s is a %s, which has no CPUs to set: make its guest qemu, or empty the cell", s.Name, standin.Command)
 	case s.existing != nil:
 		return s.checkExisting()
+	case v.lost[s.Name]:
+		return fmt.Errorf("desktop %s was lost with its site, and keeps its name: take the row out, or see 'desktop recover'", s.Name)
 	case v.drained[s.Home]:
 		return fmt.Errorf("site %s is drained, and takes no new desktop: see 'site undrain'", s.Home)
 	case s.Image == "":
@@ -200,15 +213,14 @@ func (s step) checkExisting() error {
 		return differs("other SSH keys", "these")
 	case w.profile != nil && guest.ArgsDigest(*w.profile) != d.GetGuestArgsDigest():
 		return differs("another workload", "this one")
-	case s.User != "" && s.User != d.GetUser() && !halfMade(d):
+	case s.User != "" && s.User != d.GetUser() && !s.halfMade():
 		return fmt.Errorf("desktop %s exists, and is not user %s's: see 'desktop assign'", s.Name, s.User)
 	}
 	return nil
 }
 
-// halfMade reports whether a run may have ended before it gave the desktop its user. The commute is set last,
-// so a desktop that has one and no user was taken from its user on purpose.
-func halfMade(d *apiv1.Desktop) bool { return d.GetUser() == "" && d.GetHomeSite() == "" }
+// halfMade reports whether the desktop was created for the row's user, by a run that ended before it was given to them.
+func (s step) halfMade() bool { return s.User != "" && s.User == s.existing.GetIntendedUser() }
 
 const (
 	created   = "created"
@@ -234,13 +246,15 @@ func (s step) effect() string {
 	switch d, c := s.existing, s.commute(); {
 	case d == nil:
 		return created
-	case d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
+	case s.halfMade(), d.GetHomeSite() != s.Home || d.GetWorkSite() != s.Work || !proto.Equal(d.GetLeavesHome(), c.GetLeavesHome()) || !proto.Equal(d.GetLeavesWork(), c.GetLeavesWork()):
 		return updated
 	}
 	return unchanged
 }
 
+// apply binds each order to the desktop that the plan saw, or that the order before it left.
 func (s step) apply(ctx context.Context, api *client.Client) (err error) {
+	var last desktopAnswer = &apiv1.GetDesktopResponse{Desktop: s.existing}
 	switch effect, g := s.effect(), s.wish.choose(); {
 	case effect == unchanged:
 		return nil
@@ -248,15 +262,17 @@ func (s step) apply(ctx context.Context, api *client.Client) (err error) {
 		if s.chosen.kind == standin.Command { // naming it would let it write over anything
 			g.kind, g.args = "", s.chosen.args
 		}
-		_, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
+		last, err = api.CreateDesktop(ctx, &apiv1.CreateDesktopRequest{
 			RequestId: client.NewID(), Name: s.Name, Site: s.Home, User: s.User, Image: s.Image, MemoryBytes: g.memory, Guest: g.kind, GuestArgs: g.args,
-			NamesChecked: true,
 		})
-	case s.User != "" && halfMade(s.existing):
-		_, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User})
+	case s.halfMade():
+		last, err = api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: s.Name, User: s.User, Seen: s.existing.GetRevision()})
 	}
-	if err == nil {
-		_, err = api.SetCommute(ctx, s.commute())
+	if err != nil {
+		return err
 	}
+	commute := s.commute()
+	commute.Seen = last.GetDesktop().GetRevision()
+	_, err = api.SetCommute(ctx, commute)
 	return err
 }

@@ -30,7 +30,7 @@ a partition table or a file system only with --guest standin.`,
 		Args: takes("NAME"),
 	}
 	image, site, output := requiredFlag(cmd, "image", "the `IMAGE` that its disk starts as"), siteChoice(cmd), jsonFlag(cmd)
-	user, readGuest := ownerFlag(cmd), oneGuestFlags(cmd)
+	user, same, readGuest := ownerFlag(cmd), sameUserFlag(cmd), oneGuestFlags(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		wish, err := readGuest()
 		if err != nil {
@@ -46,15 +46,16 @@ a partition table or a file system only with --guest standin.`,
 			return err
 		}
 		answer, err := api.CreateDesktop(cmd.Context(), &apiv1.CreateDesktopRequest{
-			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user,
+			RequestId: client.NewID(), Name: args[0], Site: site, Image: *image, User: *user, SameUser: *same,
 			Guest: guest.kind, MemoryBytes: guest.memory, GuestArgs: guest.args,
 		})
 		if err != nil {
 			return err
 		}
-		if answer.GetNotice() != "" || guest != asked {
+		if guest != asked {
 			show.Line(cmd.ErrOrStderr(), "%s", choice.Notice(*image, args[0]))
 		}
+		printNotice(cmd, answer)
 		return output(answer.GetDesktop(), func(w io.Writer) { printState(w, answer.GetDesktop()) })
 	})
 }
@@ -75,6 +76,13 @@ func spareDisk(ctx context.Context, api *client.Client, g guestChoice, image, si
 	disk, err := inspect(ctx, api, found.GetImage())
 	_, g.args, _ = choice.Choose(disk, g.args) // which refuses no Args that say nothing
 	return g, err
+}
+
+// printNotice prints what an answer has to add, if it is of a kind that can.
+func printNotice(cmd *cobra.Command, answer desktopAnswer) {
+	if noted, ok := answer.(interface{ GetNotice() string }); ok && noted.GetNotice() != "" {
+		show.Line(cmd.ErrOrStderr(), "%s", noted.GetNotice())
+	}
 }
 
 func ownerFlag(cmd *cobra.Command) *string {

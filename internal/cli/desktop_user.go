@@ -13,13 +13,19 @@ import (
 
 func newDesktopAssignCommand() *cobra.Command {
 	var user *string
+	var same, keepMemory *bool
 	cmd := desktopCommand("assign", "Give a desktop to a user, and shut out the one before", printUser,
 		func(ctx context.Context, api *client.Client, name string) (desktopAnswer, error) {
-			return api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user})
+			return api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: name, User: *user, SameUser: *same, KeepMemory: *keepMemory})
 		})
 	cmd.Example += " --user alice"
 	user = requiredFlag(cmd, "user", "the `USER` whose tokens open it, or \"\" for nobody")
+	same, keepMemory = sameUserFlag(cmd), cmd.Flags().Bool("keep-memory", false, "hand a running desktop over with its last user's session")
 	return cmd
+}
+
+func sameUserFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("same-user", false, "a user who has no desktop is the last one of that name, and keeps their tokens")
 }
 
 func printUser(w io.Writer, d *apiv1.Desktop) {

@@ -65,7 +65,7 @@ A user whose client file is in the folder already, and still works, is left alon
 		if *dryRun {
 			table := [][]string{{"USER", "DESKTOPS", "FILE", "WOULD BE"}}
 			for _, g := range grants {
-				table = append(table, []string{g.User, strings.Join(g.desktops, " "), g.path, g.effect()})
+				table = append(table, []string{g.User, strings.Join(slices.Sorted(maps.Keys(g.desktops)), " "), g.path, g.effect()})
 			}
 			show.Table(cmd.OutOrStdout(), table)
 			return nil
@@ -97,7 +97,7 @@ const issued = "issued"
 // A grant is the token for one user, at the first row that names them.
 type grant struct {
 	sheet.Row
-	desktops []string
+	desktops map[string]string // the revision of each
 	path     string
 	kept     bool // the file is there, and opens all those desktops
 }
@@ -118,7 +118,7 @@ func (v *inventory) planTokens(rows []sheet.Row, folder string, nobody func(shee
 			nobody(row)
 		} else if !planned[row.User] {
 			planned[row.User] = true
-			g := grant{Row: row, path: filepath.Join(folder, row.User+".toml")}
+			g := grant{Row: row, desktops: map[string]string{}, path: filepath.Join(folder, row.User+".toml")}
 			if err := g.check(owned[row.User]); err != nil {
 				faults = append(faults, row.Errorf("%w", err))
 			}
@@ -140,7 +140,7 @@ func (g *grant) check(desktops []*apiv1.Desktop) error {
 	g.kept = !errors.Is(err, fs.ErrNotExist)
 	id, _ := pki.IdentifyUserToken(settings.Token) // the ID of a file that cannot be read matches no token
 	for _, d := range desktops {
-		g.desktops = append(g.desktops, d.GetName())
+		g.desktops[d.GetName()] = d.GetRevision()
 		live := slices.DeleteFunc(slices.Clone(d.GetTokens()), func(t *apiv1.Token) bool { return t.GetState() != apiv1.TokenState_TOKEN_STATE_LIVE })
 		switch {
 		case g.kept && !slices.ContainsFunc(live, func(t *apiv1.Token) bool { return t.GetId() == id.String() }):

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func newUserRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove USER",
 		Short: "Shut out a user who has left, so that their name can go to someone else",
-		Long: `Revoke all a user's tokens, and give their desktops to nobody. The desktops go on running, and keep their disks.
+		Long: `Revoke all a user's tokens, and give their desktops to nobody, deleted ones too. The desktops go on running, and keep their disks.
 
 If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command.`,
 		Example: "  driftdesk user remove alice",
@@ -34,16 +35,19 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 			return err
 		}
 		printRevoked(out, revoked.GetTokens())
-		list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, NamesOnly: true})
+		list, err := api.ListDesktops(ctx, &apiv1.ListDesktopsRequest{User: user, WithDeleted: true})
 		if err != nil {
 			return err
 		}
+		var failure error
 		for _, d := range list.GetDesktops() {
-			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName()})
-			if err != nil {
-				return err
+			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Seen: d.GetRevision()})
+			if failure = cmp.Or(failure, err); err == nil {
+				printUser(out, answer.GetDesktop())
 			}
-			printUser(out, answer.GetDesktop())
+		}
+		if failure != nil {
+			return failure
 		}
 		silent := slices.Concat(revoked.GetUnreachableSites(), list.GetUnreachableSites())
 		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {

@@ -23,7 +23,7 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 			if err == nil && id.IsOperator() {
 				if api.ConfirmRoster(ctx, n.site.At(loop.Low), n.mail.members) != nil {
 					err = gateway.ErrUndecided
-				} else if err = n.checkToken(desktop, id); errors.Is(err, gateway.ErrUnsure) {
+				} else if err = n.checkToken(desktop, id, 0); errors.Is(err, gateway.ErrUnsure) {
 					err = gateway.ErrUndecided
 				}
 			}
@@ -36,7 +36,7 @@ func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 }
 
 // checkToken believes only a current ledger, since one that is catching up takes a newer token for a stranger's.
-func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
+func (n *node) checkToken(desktop string, id pki.TokenID, asker uint64) (err error) {
 	if id.Expired(time.Now()) {
 		return id.ExpiredError()
 	}
@@ -45,7 +45,7 @@ func (n *node) checkToken(desktop string, id pki.TokenID) (err error) {
 	} else {
 		n.site.At(loop.High).Do(func() { // all the node's datagrams may be waiting for this
 			if err = gateway.ErrUnsure; n.site.Agent.Current() {
-				err = n.site.Agent.Access().CheckToken(desktop, id)
+				err = n.site.Agent.Access().CheckToken(desktop, id, asker)
 			}
 		})
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** The order depended only on the desktop's user and deletion, and a token counts as issued when the ledger takes it.
 
-**Fix.** From protocol version 3, a revocation of a user's tokens leaves a mark on that user's desktops, and an issue that looked before the mark is refused. Comparing the two orders' times was rejected, since a clock that is ahead would refuse new tokens.
+**Fix.** From protocol version 3, a revocation of a user's tokens leaves a mark on that user's desktops, and an issue that looked before the mark is refused. Comparing the two orders' times was rejected, since a clock that is ahead would refuse new tokens. A desktop that was in a cutover got no mark at first. From version 5 it gets one as it settles at any site that knows of the revocation.
 
-**Cost.** An issue that crosses with a revocation must be repeated. A desktop that is in a cutover at that moment gets no mark at its source.
+**Cost.** An issue that crosses with a revocation must be repeated.
 
-**Test.** `TestALateTokenIsRefusedAfterItsUsersTokensWereRevoked`.
+**Test.** `TestALateTokenIsRefusedAfterItsUsersTokensWereRevoked` and `TestALateTokenIsRefusedAfterARevocationDuringACutover`.

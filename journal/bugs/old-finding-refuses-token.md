@@ -6,8 +6,8 @@
 
 **Cause.** A host calls a token unknown once its ledger is newer than the first such finding, and it kept that finding for ever.
 
-**Fix.** A finding that no check has repeated for 2 s is forgotten. A watch of a move, which may look seldom, looks again promptly while its token is undecided.
+**Fix.** A finding that no check has repeated for 2 s is forgotten. That left a desktop which is given back within 2 s, so each channel, session and call now has findings of its own. A watch of a move, which may look seldom, looks again promptly while its token is undecided.
 
-**Cost.** None. A desktop that is given back within those 2 s can still meet the old finding.
+**Cost.** Each of them waits for the host's next lease before it is refused.
 
-**Test.** `TestAHostDoesNotRefuseATokenByAnOldFinding`.
+**Test.** `TestAHostDoesNotRefuseATokenByAnOldFinding` and `TestAHostDoesNotRefuseATokenByAnotherAskersFinding`.

@@ -102,6 +102,9 @@ const (
 	// DriftdeskServiceCreateDesktopProcedure is the fully-qualified name of the DriftdeskService's
 	// CreateDesktop RPC.
 	DriftdeskServiceCreateDesktopProcedure = "/driftdesk.v1.DriftdeskService/CreateDesktop"
+	// DriftdeskServiceHoldNameProcedure is the fully-qualified name of the DriftdeskService's HoldName
+	// RPC.
+	DriftdeskServiceHoldNameProcedure = "/driftdesk.v1.DriftdeskService/HoldName"
 	// DriftdeskServiceListDesktopsProcedure is the fully-qualified name of the DriftdeskService's
 	// ListDesktops RPC.
 	DriftdeskServiceListDesktopsProcedure = "/driftdesk.v1.DriftdeskService/ListDesktops"
@@ -291,6 +294,8 @@ type DriftdeskServiceClient interface {
 	VerifyLayers(context.Context, *VerifyLayersRequest) (*VerifyLayersResponse, error)
 	// Creates a desktop and boots it.
 	CreateDesktop(context.Context, *CreateDesktopRequest) (*CreateDesktopResponse, error)
+	// Sends one message, and then refuses to hold the name in any other letter case until the caller hangs up. Nodes call it as they make a name.
+	HoldName(context.Context, *HoldNameRequest) (*connect.ServerStreamForClient[HoldNameResponse], error)
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
 	// Boots a stopped desktop. Its user may too, if it is powered_off.
@@ -302,7 +307,7 @@ type DriftdeskServiceClient interface {
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
-	// Brings a deleted desktop back, stopped. Its user's live tokens open it, as after AssignDesktop.
+	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
@@ -533,6 +538,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DriftdeskServiceCreateDesktopProcedure,
 			connect.WithSchema(driftdeskServiceMethods.ByName("CreateDesktop")),
+			connect.WithClientOptions(opts...),
+		),
+		holdName: connect.NewClient[HoldNameRequest, HoldNameResponse](
+			httpClient,
+			baseURL+DriftdeskServiceHoldNameProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("HoldName")),
 			connect.WithClientOptions(opts...),
 		),
 		listDesktops: connect.NewClient[ListDesktopsRequest, ListDesktopsResponse](
@@ -839,6 +850,7 @@ type driftdeskServiceClient struct {
 	recordImage       *connect.Client[RecordImageRequest, RecordImageResponse]
 	verifyLayers      *connect.Client[VerifyLayersRequest, VerifyLayersResponse]
 	createDesktop     *connect.Client[CreateDesktopRequest, CreateDesktopResponse]
+	holdName          *connect.Client[HoldNameRequest, HoldNameResponse]
 	listDesktops      *connect.Client[ListDesktopsRequest, ListDesktopsResponse]
 	getDesktop        *connect.Client[GetDesktopRequest, GetDesktopResponse]
 	startDesktop      *connect.Client[StartDesktopRequest, StartDesktopResponse]
@@ -1084,6 +1096,11 @@ func (c *driftdeskServiceClient) CreateDesktop(ctx context.Context, req *CreateD
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// HoldName calls driftdesk.v1.DriftdeskService.HoldName.
+func (c *driftdeskServiceClient) HoldName(ctx context.Context, req *HoldNameRequest) (*connect.ServerStreamForClient[HoldNameResponse], error) {
+	return c.holdName.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ListDesktops calls driftdesk.v1.DriftdeskService.ListDesktops.
@@ -1534,6 +1551,8 @@ type DriftdeskServiceHandler interface {
 	VerifyLayers(context.Context, *VerifyLayersRequest) (*VerifyLayersResponse, error)
 	// Creates a desktop and boots it.
 	CreateDesktop(context.Context, *CreateDesktopRequest) (*CreateDesktopResponse, error)
+	// Sends one message, and then refuses to hold the name in any other letter case until the caller hangs up. Nodes call it as they make a name.
+	HoldName(context.Context, *HoldNameRequest, *connect.ServerStream[HoldNameResponse]) error
 	ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error)
 	GetDesktop(context.Context, *GetDesktopRequest) (*GetDesktopResponse, error)
 	// Boots a stopped desktop. Its user may too, if it is powered_off.
@@ -1545,7 +1564,7 @@ type DriftdeskServiceHandler interface {
 	SetHardware(context.Context, *SetHardwareRequest) (*SetHardwareResponse, error)
 	// Stops a desktop, ends its tokens and erases its standbys. Its disk and its name are kept for a time, and other calls answer NOT_FOUND.
 	DeleteDesktop(context.Context, *DeleteDesktopRequest) (*DeleteDesktopResponse, error)
-	// Brings a deleted desktop back, stopped. Its user's live tokens open it, as after AssignDesktop.
+	// Brings a deleted desktop back, stopped. The tokens of its user's other desktops open it. If that name has a new user by now, it is nobody's.
 	RestoreDesktop(context.Context, *RestoreDesktopRequest) (*RestoreDesktopResponse, error)
 	// Frees a deleted desktop's name, and has every copy erased. It refuses a desktop that has not been deleted.
 	EraseDesktop(context.Context, *EraseDesktopRequest) (*EraseDesktopResponse, error)
@@ -1772,6 +1791,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		DriftdeskServiceCreateDesktopProcedure,
 		svc.CreateDesktop,
 		connect.WithSchema(driftdeskServiceMethods.ByName("CreateDesktop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftdeskServiceHoldNameHandler := connect.NewServerStreamHandlerSimple(
+		DriftdeskServiceHoldNameProcedure,
+		svc.HoldName,
+		connect.WithSchema(driftdeskServiceMethods.ByName("HoldName")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftdeskServiceListDesktopsHandler := connect.NewUnaryHandlerSimple(
@@ -2098,6 +2123,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceVerifyLayersHandler.ServeHTTP(w, r)
 		case DriftdeskServiceCreateDesktopProcedure:
 			driftdeskServiceCreateDesktopHandler.ServeHTTP(w, r)
+		case DriftdeskServiceHoldNameProcedure:
+			driftdeskServiceHoldNameHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListDesktopsProcedure:
 			driftdeskServiceListDesktopsHandler.ServeHTTP(w, r)
 		case DriftdeskServiceGetDesktopProcedure:
@@ -2289,6 +2316,10 @@ func (UnimplementedDriftdeskServiceHandler) VerifyLayers(context.Context, *Verif
 
 func (UnimplementedDriftdeskServiceHandler) CreateDesktop(context.Context, *CreateDesktopRequest) (*CreateDesktopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.CreateDesktop is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) HoldName(context.Context, *HoldNameRequest, *connect.ServerStream[HoldNameResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.HoldName is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) ListDesktops(context.Context, *ListDesktopsRequest) (*ListDesktopsResponse, error) {

@@ -13,10 +13,14 @@ import (
 )
 
 // Export writes a desktop's disk, as it was at one moment, to what begin returns, which must read as zeros.
-// An export that breaks off, as when the desktop moves, starts again with another call to begin.
+// An export that breaks off, as when the desktop moves, starts again with another call to begin, but never on another desktop of the name.
 func (c *Client) Export(ctx context.Context, desktop string, begin func(size int64) (io.WriterAt, error)) error {
 	const forgiven = 3 // tries that had begun, and after which the client's patience is whole again
 	var begun int
+	first, err := c.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: desktop})
+	if err != nil {
+		return err
+	}
 	return c.repeat(ctx, func(progressed func()) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -27,6 +31,9 @@ func (c *Client) Export(ctx context.Context, desktop string, begin func(size int
 		defer stream.Close()
 		if !stream.Receive() {
 			return cmp.Or(stream.Err(), errors.New("the node sent no disk"))
+		}
+		if _, err := c.Again(ctx, first); err != nil { // a desktop that still has the name had it when the stream began
+			return err
 		}
 		if begun++; begun <= forgiven {
 			progressed()

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -19,20 +21,21 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 	return c.NewTokenFor(ctx, user, life, nil)
 }
 
-// NewTokenFor is NewUserToken for a caller that knows the user's desktops, so that every site need not be asked for them.
-func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, desktops []string) (config.Client, *apiv1.IssueTokenResponse, error) {
+// NewTokenFor is NewUserToken for a caller that knows the user's desktops, each with its revision, so that every site need not be asked for them.
+func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string) (config.Client, *apiv1.IssueTokenResponse, error) {
 	token, id := pki.NewUserToken(time.Now().Add(life))
 	var plan, answer *apiv1.IssueTokenResponse
+	desktops := slices.Sorted(maps.Keys(revisions))
 	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
 		var err error
 		if plan, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true}); err != nil {
 			return config.Client{}, nil, err
 		}
-		desktops = plan.GetToken().GetDesktops()
+		desktops, revisions = plan.GetToken().GetDesktops(), plan.GetRevisions()
 	}
 	for _, name := range desktops {
 		var err error
-		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name}); err != nil {
+		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name, Seen: revisions[name]}); err != nil {
 			return config.Client{}, nil, err
 		}
 	}

@@ -11,12 +11,14 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
-func (osFS) Create(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
-func (osFS) Open(path string) (File, error)   { return openFile(path, os.O_RDWR) }
-func (osFS) Remove(path string) error         { return os.Remove(path) }
-func (osFS) RemoveAll(path string) error      { return os.RemoveAll(path) }
-func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
-func (osFS) Link(from, to string) error       { return os.Link(from, to) }
+func (osFS) Create(path string) (File, error) {
+	return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+func (osFS) Open(path string) (File, error) { return openFile(path, os.O_RDWR) }
+func (osFS) Remove(path string) error       { return os.Remove(path) }
+func (osFS) RemoveAll(path string) error    { return os.RemoveAll(path) }
+func (osFS) Rename(from, to string) error   { return os.Rename(from, to) }
+func (osFS) Link(from, to string) error     { return os.Link(from, to) }
 
 // Reading is OS, but its Open asks for no right to write, so it works on a volume that is read-only.
 var Reading FS = readingFS{}

@@ -18,7 +18,7 @@ type (
 	AskTokens struct {
 		Name, User string
 		Epoch      cluster.Epoch
-		Undeleted  bool `cbor:",omitempty"` // leaves the user's record out
+		Undeleted  bool `cbor:",omitempty"` // always set, or a node of protocol version 4 adds tokens that open no desktop, and may be a leaver's
 	}
 
 	// TokenList answers it.
@@ -31,8 +31,9 @@ type (
 // maxStrangers bounds the tokens that are waiting for a verdict, or have had it.
 const maxStrangers = 4096
 
-// A visit is a token that is shown to a desktop.
+// A visit is a token that is shown to a desktop, by one channel, session or call.
 type visit struct {
+	asker   uint64
 	desktop string
 	token   pki.TokenID
 }
@@ -40,10 +41,10 @@ type visit struct {
 // A finding is an unbroken run of checks in which a desktop did not list a token. Tokens in use are checked twice a second.
 type finding struct{ since, latest clock.Time }
 
-// CheckToken is the ledger's, but calls a token a stranger's only once the ledger is newer than the first such finding.
+// CheckToken is the ledger's, but calls a token a stranger's only once the ledger is newer than the asker's first such finding.
 // Another node may have let it in, on an entry that this one has yet to get.
-func (g *Guard) CheckToken(name string, id pki.TokenID) error {
-	key, strangers := visit{name, id}, g.strangers
+func (g *Guard) CheckToken(name string, id pki.TokenID, asker uint64) error {
+	key, strangers := visit{asker, name, id}, g.strangers
 	err := g.node.State().CheckToken(g.node.Self.Node, name, id, g.node.Loop.Wall())
 	if !errors.Is(err, ledger.ErrStranger) {
 		delete(strangers, key)
@@ -66,20 +67,15 @@ func (g *Guard) CheckToken(name string, id pki.TokenID) error {
 func (g *Guard) askForTokens(name string) (letters []outbox.Letter) {
 	d := g.node.State().Desktop(name)
 	for _, site := range g.node.State().ToAsk(d) {
-		q := AskTokens{name, d.User, d.Epoch, d.Undeleted}
+		q := AskTokens{name, d.User, d.Epoch, true}
 		letters = append(letters, outbox.Letter{To: site, About: q, Message: q})
 	}
 	return letters
 }
 
 func (g *Guard) askedForTokens(from cluster.Node, q AskTokens) {
-	state := g.node.State()
-	record := state.Users[q.User]
-	if q.Undeleted {
-		record = nil
-	}
 	if g.node.Current() {
-		g.node.Send(from, TokenList{q, state.TokensOf(q.User, g.node.Loop.Wall(), record...)})
+		g.node.Send(from, TokenList{q, g.node.State().TokensOf(q.User, g.node.Loop.Wall())})
 	}
 }
 

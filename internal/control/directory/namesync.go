@@ -36,6 +36,7 @@ type (
 		ListNames
 		Roll        []ledger.Sighting
 		Revocations []ledger.Revocation `cbor:",omitempty"`
+		Graves      []ledger.Sighting   `cbor:",omitempty"` // for a review, of the names in Roll
 	}
 )
 
@@ -98,7 +99,9 @@ func (m *nameSync) asked(from cluster.Node, q ListNames) {
 	answer := NameList{ListNames: ListNames{m.node.State().Directory.View, q.After, m.node.State().Lost(), q.Review, q.Recall}}
 	if q.View == answer.View && !m.node.State().Settling() && (q.Review == 0 || !m.node.State().Expecting(from.Site())) {
 		answer.Roll = m.node.State().Roll(from.Site(), q.After, maxRoll, q.Review != 0)
-		answer.Revocations = m.revocations.Answer(q.Recall)
+		if answer.Revocations = m.revocations.Answer(q.Recall); q.Review != 0 {
+			answer.Graves = m.node.State().GravesAt(from.Site(), answer.Roll)
+		}
 	} else {
 		answer.View = 0 // or the asker could take it for an empty roll, if its own view has changed meanwhile
 	}
@@ -123,18 +126,19 @@ func (m *nameSync) answered(from cluster.Node, msg NameList) {
 		return
 	}
 	if !msg.Recall.Asks || msg.Recall.Is(call.recall) {
-		m.enrol(site, call, msg.Roll, msg.Revocations)
+		m.enrol(site, call, msg)
 	}
 }
 
 // enrol records a part of a site's roll and revocations, and asks for the next.
-func (m *nameSync) enrol(site cluster.Site, call *rollCall, roll []ledger.Sighting, revocations []ledger.Revocation) {
+func (m *nameSync) enrol(site cluster.Site, call *rollCall, part NameList) {
+	roll, revocations := part.Roll, part.Revocations
 	m.revocations.Recalled(revocations)
 	recall, recalled := call.recall.Next(revocations)
 	last := len(roll) < maxRoll && recalled
 	c := ledger.Enrol{Site: site, View: m.view, Roll: roll, Last: last && !call.busy, Review: m.round}
 	if c.Review != 0 {
-		c.Roll = slices.DeleteFunc(slices.Clone(c.Roll), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
+		c.Roll = slices.DeleteFunc(append(m.node.State().Exhumed(part.Graves), roll...), func(seen ledger.Sighting) bool { return !m.node.State().Concerns(site, seen) })
 	}
 	call.proposing = true
 	m.node.Propose(c, func(err error) {

@@ -27,10 +27,12 @@ type Access struct {
 	Tokens []Token `cbor:",omitempty"` // oldest first
 	Pin    *Pin    `cbor:",omitempty"` // replaced, never changed
 
+	Tenancy
+
 	// Unasked are the sites that have yet to say which tokens User has there. The slice is replaced, never changed.
 	Unasked []cluster.Site `cbor:",omitempty"`
 
-	// Undeleted means that those sites are asked only for tokens that open a desktop, as in SetUser.
+	// Undeleted means that only the tokens of its own Generation are taken from those sites, as in SetUser.
 	Undeleted bool `cbor:",omitempty"`
 
 	// What the user may still ask for, with all their tokens together.
@@ -46,6 +48,9 @@ type Token struct {
 
 	// After lists sweeps that its site had heard of when it was issued, and which so spare it. The slice is never changed.
 	After []uint64 `cbor:",omitempty"`
+
+	// Generation is that of its user. In a desktop's list it is zero, since the desktop's own holds.
+	Generation uint64 `cbor:",omitempty"`
 }
 
 // Live reports whether the token has been neither revoked nor outlived.
@@ -115,17 +120,31 @@ type SetUser struct {
 
 	Unasked []cluster.Site `cbor:",omitempty"` // the sites that did not answer, and may know of more
 
-	// Undeleted means that the desktop has just been restored, which gives it only the tokens that open another.
-	// It may be a leaver's, restored for its files.
+	// Undeleted means that the desktop has just been restored. It may be a leaver's, whose name has gone to someone else.
 	Undeleted bool `cbor:",omitempty"`
+
+	Generation uint64 `cbor:",omitempty"` // of User
+
+	// Vacant refuses a desktop whose memory may hold another user's session.
+	Vacant bool `cbor:",omitempty"`
 }
 
 func (c SetUser) apply(t *txn) error {
-	return t.editInUse(c.Name, func(d *Desktop) error {
+	edit := t.editInUse
+	if t.Version < Version5 {
+		c.Generation, c.Vacant = 0, false
+	} else if c.User == "" { // a leaver's deleted desktops are taken from them too
+		edit = t.editSettled
+	}
+	return edit(c.Name, func(d *Desktop) error {
+		if err := c.ErrIfOccupied(d); err != nil {
+			return err
+		}
 		if d.User != c.User {
 			t.changeUser(d, c.User)
 			t.handOver(d)
 		}
+		d.Generation, d.Intended = c.Generation, ""
 		if t.Guarded() {
 			d.Unasked, d.UserUnproven = c.Unasked, 0
 			if t.Version >= Version4 && d.Unproven != 0 {
@@ -139,12 +158,16 @@ func (c SetUser) apply(t *txn) error {
 }
 
 func (t *txn) changeUser(d *Desktop, user string) {
-	d.Access = Access{User: user, Pin: d.Pin}
+	was := d.Tenant()
+	if d.Access = (Access{User: user, Pin: d.Pin}); t.Version >= Version5 {
+		d.Predecessor = was
+	}
 	d.endUsersMove(t.now, "the desktop was taken from its user")
 }
 
 func (t *txn) listAll(d *Desktop, tokens []Token) {
 	for _, token := range tokens {
+		token.Generation = 0
 		d.list(token, t.now)
 	}
 	t.Revoked.enforce(&d.Access)
@@ -167,6 +190,9 @@ func (c Inherit) apply(t *txn) error {
 			return ErrStale
 		}
 		d.Unasked = slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return site == c.From })
+		if d.Undeleted && t.Version >= Version5 {
+			c.Tokens = slices.DeleteFunc(slices.Clone(c.Tokens), func(token Token) bool { return token.Generation != d.Generation })
+		}
 		t.listAll(d, c.Tokens)
 		return nil
 	})
@@ -180,20 +206,16 @@ func (s *State) ToAsk(d *Desktop) []cluster.Site {
 	return slices.DeleteFunc(slices.Clone(d.Unasked), func(site cluster.Site) bool { return s.LostSites[site] })
 }
 
-// TokensOf returns the newest live tokens of a user's desktops at this site, and of any record, as many as a desktop can list.
-func (s *State) TokensOf(user string, now time.Time, record ...Token) []Token {
+// TokensOf returns the newest live tokens of a user's desktops at this site, as many as a desktop can list.
+func (s *State) TokensOf(user string, now time.Time) []Token {
 	var all Access
-	add := func(tokens []Token) {
-		for _, token := range tokens {
+	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
+		for _, token := range s.Desktop(name).owned(s.Desktop(name).Tokens...) {
 			if token.Live(now) && all.Standing(token.ID) == Stranger {
 				all.Tokens = append(all.Tokens, token)
 			}
 		}
 	}
-	for _, name := range s.matching(func(d *Desktop) bool { return d.InUse() && d.User == user }) {
-		add(s.Desktop(name).Tokens)
-	}
-	add(record)
 	slices.SortStableFunc(all.Tokens, func(a, b Token) int { return a.Issued.Compare(b.Issued) })
 	return all.Tokens[max(0, len(all.Tokens)-MaxTokens):]
 }
@@ -224,7 +246,7 @@ func (c AddToken) apply(t *txn) error {
 		if isNew {
 			t.justIssued = append(t.justIssued, c.ID)
 			t.noteReissue(c.ID)
-			t.register(c.User, []Token{token})
+			t.register(c.User, d.owned(token))
 		}
 		return nil
 	})

@@ -82,6 +82,9 @@ func (c Accept) apply(t *txn) error {
 		if !t.Guarded() {
 			a.History.Resumptions, a.History.Twins = nil, nil
 		}
+		if t.Version < Version5 {
+			a.History.Tenancy = Tenancy{}
+		}
 		if t.Version < Version4 {
 			a.History.Booted, a.History.Undeleted = 0, false
 		}

@@ -15,6 +15,7 @@ type Claim struct {
 	Overhead   int64         `cbor:",omitempty"`
 	Expected   cluster.Epoch `cbor:",omitempty"` // as in Create
 	Order      *Event        `cbor:",omitempty"` // which is recorded once the name is granted
+	User       string        `cbor:",omitempty"` // as in Create
 }
 
 // Create asks for a desktop at this site. It exists once its name's registrar has granted the name.
@@ -25,6 +26,8 @@ type Create struct {
 	// Expected, unless zero, is the epoch that the registrar would have granted when the sender looked.
 	// A later one means that the name has had a desktop since, which an operator has erased.
 	Expected cluster.Epoch `cbor:",omitempty"`
+
+	User string `cbor:",omitempty"` // whom the sender will go on to give it to
 }
 
 func (c Create) apply(t *txn) error {
@@ -52,7 +55,10 @@ func (c Create) apply(t *txn) error {
 	if t.Version < revisionsSince {
 		c.Expected = 0
 	}
-	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected}
+	if t.Version < Version5 {
+		c.User = ""
+	}
+	t.Claims[c.Name] = Claim{Spec: c.Spec, Host: trial.Host.Node, Heir: trial.Heir, Overhead: trial.Overhead, Expected: c.Expected, User: c.User}
 	t.countClaim(t.Claims[c.Name], 1)
 	t.changed = append(t.changed, c.Name)
 	return nil
@@ -106,7 +112,7 @@ func (c Grant) apply(t *txn) error {
 			return nil
 		}
 		d.become(claim.Spec)
-		d.Overhead = claim.Overhead
+		d.Overhead, d.Intended = claim.Overhead, claim.User
 		d.Presence, d.Site, d.Highest = Resident, t.Site, max(d.Highest, c.Epoch-1)
 		d.renew(t.Index)
 		t.announce(d)

@@ -214,12 +214,12 @@ func (t *txn) keptMark(m mark) mark {
 // mark notes an order even if it found nothing to do, so that starting a desktop that runs cancels a stop that is still on its way.
 func (t *txn) mark(name string, a aspect, m mark) {
 	_ = t.editSettled(name, func(d *Desktop) error { // refused only for a desktop that the order has ended
-		marks := map[aspect]mark{}
-		maps.Copy(marks, d.Marks)
-		marks[a], d.Marks = m, marks
+		d.setMark(a, m)
 		return nil
 	})
 }
+
+func (h *History) setMark(a aspect, m mark) { h.Marks = with(maps.Clone(h.Marks), a, m) }
 
 // markRevocation calls off the tokens for a user that are still on their way to the site's desktops.
 func (t *txn) markRevocation(user string) {
@@ -227,8 +227,24 @@ func (t *txn) markRevocation(user string) {
 		return
 	}
 	for _, name := range t.matching(func(d *Desktop) bool { return d.Presence == Resident && d.User == user }) {
-		t.mark(name, aspectTokens, mark{Revision: t.Desktop(name).Revision() + 1, Action: "token.revoke"})
+		t.mark(name, aspectTokens, t.revocationMark(t.Desktop(name)))
 	}
+}
+
+// markRevoked does the same for a desktop that was in a cutover or at another site, once it has settled here.
+func (t *txn) markRevoked(d *Desktop) {
+	if t.Version >= Version5 && d.Presence == Resident && d.Attempt == nil && t.Revoked.Users[d.User].After(d.Marks[aspectTokens].Looked) {
+		d.setMark(aspectTokens, t.revocationMark(d))
+	}
+}
+
+// revocationMark has in Looked the date that names the revocation, so that no other site marks the desktop for it again.
+func (t *txn) revocationMark(d *Desktop) mark {
+	m := mark{Revision: d.Revision() + 1, Action: "token.revoke"}
+	if t.Version >= Version5 {
+		m.Looked = t.Revoked.Users[d.User]
+	}
+	return m
 }
 
 // Handled reports whether the desktop has been started or stopped since it was seen, and whether its hardware has been set.

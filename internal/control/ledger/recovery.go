@@ -41,7 +41,7 @@ type Checkpoint struct {
 // Checkpoint describes a resident whose overlay had the root at the given time. The caller adds the disk's position.
 func (d *Desktop) Checkpoint(root page.Hash, at time.Time) Checkpoint {
 	return Checkpoint{
-		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin},
+		Root: root, Epoch: d.Sighting().Epoch, At: at, Stopped: d.Stopped, Commute: d.Commute, Access: Access{User: d.User, Tokens: d.Tokens, Pin: d.Pin, Tenancy: d.Tenancy},
 		Disk: lineage.Copy[store.Position]{Lineage: d.Lineage}, Rewound: d.Rewound, Resumptions: d.Resumptions, HandedOver: d.HandedOver,
 	}
 }
@@ -119,6 +119,9 @@ type Recover struct {
 func (Recover) needs() int { return CheckpointsSince }
 
 func (c Recover) apply(t *txn) error {
+	if t.Version < Version5 {
+		c.Recovery.Checkpoint.Access.Tenancy = Tenancy{}
+	}
 	return t.editOrphan(c.Sighting, func(d *Desktop) error {
 		if d.Recovery = &c.Recovery; c.Recovery.Discard {
 			return nil

@@ -59,3 +59,32 @@ func (t *txn) endTokens(d *Desktop, cause string) {
 		t.note(Event{Action: "desktop.closed", Subject: d.Name, Detail: "its tokens have ended, by " + cause})
 	}
 }
+
+// noteUnwitnessed follows a restart of the whole site. If there is no other, nothing remembers what lost entries may have revoked.
+func (t *txn) noteUnwitnessed() {
+	if t.Revoked.Unwitnessed = nil; t.Version < Version5 || len(t.Directory.Sites) > 1 {
+		return
+	}
+	var all Access
+	for _, tokens := range t.Users {
+		all.Tokens = append(all.Tokens, tokens...)
+	}
+	for _, d := range t.Desktops {
+		all.Tokens = append(all.Tokens, d.Tokens...)
+	}
+	t.Revoked.Unwitnessed = slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
+}
+
+// revokeUnwitnessed ends all those tokens, on a sign that the restart was a restore.
+func (t *txn) revokeUnwitnessed() {
+	if len(t.Revoked.Unwitnessed) == 0 {
+		return
+	}
+	var all Revoke
+	for _, id := range t.Revoked.Unwitnessed {
+		all.Revocations = append(all.Revocations, Revocation{Token: id})
+	}
+	t.Revoked.Unwitnessed = nil
+	_ = all.apply(t) // never refused
+	t.note(Event{Action: "site.closed", Subject: string(t.Site), Detail: "its users need new tokens, since it was restored and no other site knows which had been revoked"})
+}

@@ -79,6 +79,7 @@ func (t *txn) distrust() {
 	if t.Version >= Version5 { // also at a cluster's only site, whose review ends at once
 		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Deletion != nil && !d.Deletion.Reprieved() }, t.reprieve)
 	}
+	t.revokeUnwitnessed()
 	if r := &t.Directory.Review; r.Round != 0 {
 		r.Copied, r.Vouched = true, false
 		t.editAll(func(d *Desktop) bool { return d.Unproven != 0 && !d.Held }, func(d *Desktop) { d.Held = true })
@@ -121,6 +122,7 @@ func (t *txn) reviewRestarted() {
 	failingOver := t.matching(func(d *Desktop) bool { return d.Recovering() && !d.Held })
 	t.suspect()
 	t.editAll(func(d *Desktop) bool { return slices.Contains(failingOver, d.Name) }, t.repeatFailover)
+	t.noteUnwitnessed()
 	t.startNameSync()
 }
 

@@ -50,6 +50,9 @@ type Revocations struct {
 
 	Swept   map[uint64]time.Time `cbor:",omitempty"` // when each sweep was heard of, by its ID
 	Unswept map[string]time.Time `cbor:",omitempty"` // likewise for those that a lost site missed, by unsweptKey
+
+	// Unwitnessed are the tokens that were live when a cluster's only site last restarted. The slice is replaced, never changed.
+	Unwitnessed []pki.TokenID `cbor:",omitempty"`
 }
 
 func newRevocations() Revocations {

@@ -32,6 +32,8 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	}
 	t.followTokens(old, d)
 	t.registerDropped(old, d)
+	t.markRevoked(d)
+	t.keepGrave(old, d)
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
 	t.divert(d)

@@ -9,7 +9,7 @@ import (
 
 // A token belongs to its user, and outlives the desktops that list it. So a site keeps a record of each user to whom it has issued one,
 // or whose desktop it has deleted or given away, and tells the registrars of the user's name. A record opens nothing by itself:
-// it is where the user's next desktop gets its tokens, and where a revocation finds them. Records only grow by merging, and revocations reach them all.
+// it is where a desktop gets the tokens of its user's generation, and where a revocation finds them. Records only grow by merging, and revocations reach them all.
 
 // maxUserTokens bounds a record. It is more than a desktop lists, since a user's desktops may list different ones.
 const maxUserTokens = 4 * MaxTokens
@@ -24,6 +24,9 @@ func (s *State) UserRegistrars(user string) []cluster.Site { return s.Registrars
 func (t *txn) remember(user string, tokens []Token) (news bool) {
 	record := Access{User: user, Tokens: slices.Clone(t.Users[user])}
 	for _, token := range tokens {
+		if t.Version < Version5 {
+			token.Generation = 0
+		}
 		if token.Live(t.now) && record.Standing(token.ID) == Stranger {
 			record.Tokens, news = append(record.Tokens, token), true
 		}
@@ -61,14 +64,15 @@ func (t *txn) oweUser(site cluster.Site, user string) {
 // registerDropped keeps the tokens that a desktop stops listing, other than by leaving. They may be from before protocol version 4, or from another site.
 func (t *txn) registerDropped(old, d *Desktop) {
 	if old.Presence == Resident && d.Presence != Away && (d.User != old.User || len(d.Tokens) < len(old.Tokens)) {
-		t.register(old.User, old.Tokens)
+		t.register(old.User, old.owned(old.Tokens...))
 	}
 }
 
 // registerAll begins the records of a ledger that has reached protocol version 4.
 func (t *txn) registerAll() {
-	for _, d := range t.Names() {
-		t.register(t.Desktops[d].User, t.Desktops[d].Tokens)
+	for _, name := range t.Names() {
+		d := t.Desktops[name]
+		t.register(d.User, d.owned(d.Tokens...))
 	}
 }
 

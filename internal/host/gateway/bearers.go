@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -40,13 +39,8 @@ func (g *Gateway) dismiss() {
 	var all map[string][]bearer
 	h.edit(func() { all = maps.Clone(h.bearers) })
 	for desktop, bearers := range all {
-		ended := map[pki.TokenID]bool{}
 		for _, b := range bearers {
-			if _, checked := ended[b.Token]; !checked {
-				err := g.cfg.Check(desktop, b.Token)
-				ended[b.Token] = err != nil && !errors.Is(err, ErrUnsure)
-			}
-			if ended[b.Token] {
+			if err := g.cfg.Check(desktop, b.Token, b.Session); err != nil && !errors.Is(err, ErrUnsure) {
 				h.edit(func() { h.dismiss(desktop, b) })
 			}
 		}

@@ -189,7 +189,7 @@ func (g *Gateway) sweep() {
 	}
 	g.mu.Unlock()
 	for _, l := range live {
-		if err := g.cfg.Check(l.desktop, l.token); err != nil && !errors.Is(err, ErrUnsure) {
+		if err := g.cfg.Check(l.desktop, l.token, uint64(l.ID)); err != nil && !errors.Is(err, ErrUnsure) {
 			g.cut(l.ID, l.desktop, access.Refusal(err))
 		}
 	}

@@ -55,8 +55,8 @@ type Config struct {
 	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error)
 
 	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others,
-	// and returns ErrUnsure if the node may have missed a revocation.
-	Check func(desktop string, token pki.TokenID) error
+	// and returns ErrUnsure if the node may have missed a revocation. The asker is the channel or session that has the token.
+	Check func(desktop string, token pki.TokenID, asker uint64) error
 
 	// Find returns the node that runs a desktop.
 	Find func(ctx context.Context, desktop string) (cluster.Node, error)

@@ -107,7 +107,7 @@ func (g *Gateway) deliver(m relay) {
 	// The gateway checks too, but only the host knows everything, and a partition may hide a revocation from either.
 	farewell := session.IsFarewell(m.body) // which brings no input
 	if !passed && !farewell {
-		if err := g.cfg.Check(m.desktop, m.token); errors.Is(err, ErrUnsure) {
+		if err := g.cfg.Check(m.desktop, m.token, uint64(m.channel)); errors.Is(err, ErrUnsure) {
 			return // the guest has no lease, and would act on the packet once it has, whatever has been revoked
 		} else if err != nil {
 			refusal := access.Refusal(err)

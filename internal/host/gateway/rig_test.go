@@ -77,7 +77,7 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				}
 				return id, host, err
 			},
-			Check: func(string, pki.TokenID) error {
+			Check: func(string, pki.TokenID, uint64) error {
 				if _, known := r.revoked.Load(node); known {
 					return pki.ErrRevoked
 				}

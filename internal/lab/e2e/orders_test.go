@@ -73,7 +73,7 @@ func TestOrders(t *testing.T) {
 		create := &apiv1.CreateDesktopRequest{RequestId: "once", Name: newName(), Site: "north", Image: "base", MemoryBytes: 1 << 20, User: "ann"}
 		_, err := w.api.CreateDesktop(w.soon(), create)
 		require.NoError(w.t, err)
-		w.must("desktop", "assign", create.GetName(), "--user", "bob")
+		w.must("desktop", "assign", create.GetName(), "--user", "bob", "--keep-memory")
 		again, err := w.api.CreateDesktop(w.soon(), create)
 		require.NoError(w.t, err)
 		require.Equal(w.t, "bob", again.GetDesktop().GetUser())

@@ -33,6 +33,8 @@ func TestUsersAndTheirTokens(t *testing.T) {
 	w.each("a token expires", expiryCuts)
 	w.each("a desktop that is given to another user shuts the first out", assigningCuts)
 	w.each("a token outlives its desktop until its user is removed", removingEnds)
+	w.each("a leaver and a newcomer of one name share nothing", namesakesShareNothing)
+	w.each("an admin's connect does not follow a name to another desktop", connectEndsWithItsDesktop)
 	w.each("a revocation reaches a site that was down", revocationWaits)
 }
 
@@ -213,18 +215,19 @@ func assigningCuts(w *world) {
 	second, _ := w.issue(bob, desk)
 	c := first.connect("shared", "--follow=false")
 	conn := c.dial()
-	require.Equal(w.t, "shared belongs to user "+bob+"\n", w.must("desktop", "assign", "shared", "--user", bob))
+	require.Contains(w.t, w.fails(refused, "desktop", "assign", "shared", "--user", bob), "last user's session")
+	require.Equal(w.t, "shared belongs to user "+bob+"\n", w.must("desktop", "assign", "shared", "--user", bob, "--keep-memory"))
 	w.cut(conn)
 	c.quits("given to another user")
 	require.Regexp(w.t, "recovered .* ask for a new token", c.said())
 	require.NotContains(w.t, c.said(), "revoked")
 	next := second.connect("shared", "--follow=false")
 	next.dial()
-	w.must("desktop", "assign", "bobs", "--user", ann)
+	w.must("desktop", "assign", "bobs", "--user", ann, "--keep-memory", "--same-user")
 	first.must("desktop", "show", "bobs")
-	w.must("desktop", "assign", "shared", "--user", ann)
+	w.must("desktop", "assign", "shared", "--user", ann, "--keep-memory")
 	next.quits("given to another user")
-	w.must("desktop", "assign", "bobs", "--user", bob)
+	w.must("desktop", "assign", "bobs", "--user", bob, "--keep-memory")
 	second.must("desktop", "show", "bobs")
 	w.must("desktop", "delete", "shared")
 	require.Regexp(w.t, ann+" +live", w.must("token", "list", "--user", ann))
@@ -236,12 +239,44 @@ func removingEnds(w *world) {
 	w.give(ann, old, north)
 	leaver, _ := w.issue(ann, desk)
 	w.must("desktop", "delete", old, "--keep", "0")
-	w.give(ann, kept, south)
+	w.give("", kept, south)
+	w.must("desktop", "assign", kept, "--user", ann, "--same-user")
 	leaver.must("desktop", "show", kept)
 	require.Regexp(w.t, "is revoked\n"+kept+" belongs to nobody\nuser "+ann+" is removed", w.must("user", "remove", ann))
+	w.fails(refused, "desktop", "assign", kept, "--user", ann)
+	w.must("desktop", "stop", kept)
 	require.Contains(w.t, w.must("desktop", "assign", kept, "--user", ann), "needs a new token")
 	require.Contains(w.t, leaver.fails(refused, "desktop", "show", kept), "revoked")
 	require.Contains(w.t, w.fails(refused, "user", "remove", newName()), "no desktop lists a token")
+}
+
+func namesakesShareNothing(w *world) {
+	sam, old, next := newName(), newName(), newName()
+	w.give(sam, old, north)
+	leaver, _ := w.issue(sam, desk)
+	w.must("desktop", "delete", old)
+	w.give(sam, next, south)
+	newcomer, _ := w.issue(sam, desk)
+	w.must("desktop", "assign", next, "--user", sam)
+	leaver.fails(refused, "desktop", "show", next)
+	require.Contains(w.t, w.on(desk).run("desktop", "restore", old).stderr, "belongs to nobody")
+	newcomer.fails(refused, "desktop", "show", old)
+	newcomer.must("desktop", "show", next)
+
+	w.must("desktop", "delete", next)
+	require.Contains(w.t, w.must("user", "remove", sam), next+" belongs to nobody")
+	w.must("desktop", "restore", next)
+	require.Empty(w.t, w.desktop(next).show().GetUser())
+}
+
+func connectEndsWithItsDesktop(w *world) {
+	name := newName()
+	w.give(newName(), name, north)
+	c := w.on(desk).connect(name, "--follow=false")
+	c.dial()
+	w.must("desktop", "delete", name, "--keep", "0")
+	w.give(newName(), name, north)
+	c.quits("has been deleted")
 }
 
 // revocationWaits also has every daemon that heard of the revocation restart before it can be passed on.

@@ -3,9 +3,13 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -33,4 +37,20 @@ func TestNamesThatDifferOnlyInCaseAreNeverTakenAsTwo(t *testing.T) {
 	require.Contains(t, w.fails(refused, "desktop", "show", "alice"), "did you mean Alice?")
 	require.Contains(t, w.must("events", "--subject", "alice"), "Alice")
 	w.must(create("carl", "ann")...)
+
+	for i := range 8 {
+		var creates sync.WaitGroup
+		var made atomic.Int32
+		for site, name := range map[string]string{"north": "desk", "south": "Desk"} {
+			creates.Go(func() {
+				if r := w.on(desk).run(append(create(fmt.Sprint(name, i), ""), "--site", site)...); r.code == 0 {
+					made.Add(1)
+				} else {
+					assert.Contains(t, r.stderr, "letter case")
+				}
+			})
+		}
+		creates.Wait()
+		require.EqualValues(t, 1, made.Load(), "of two that were created at once")
+	}
 }

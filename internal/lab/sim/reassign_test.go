@@ -32,7 +32,7 @@ func TestAHostDoesNotRefuseATokenByAnOldFinding(t *testing.T) {
 		_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
 		check := func() (verdict error) {
 			d := s.d.owner.daemon
-			d.post(func() { verdict = d.agent.Access().CheckToken(s.d.name, id) })
+			d.post(func() { verdict = d.agent.Access().CheckToken(s.d.name, id, 1) })
 			s.run(500 * time.Millisecond)
 			return verdict
 		}

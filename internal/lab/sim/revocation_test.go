@@ -149,7 +149,7 @@ func TestAHostThatLagsRefusesNoNewToken(t *testing.T) {
 		var verdict error
 		d := host.daemon
 		d.post(func() {
-			verdict = d.agent.Access().CheckToken(s.d.name, id)
+			verdict = d.agent.Access().CheckToken(s.d.name, id, 1)
 			d.agent.Directory().Vouch(s.d.name, id, func(l directory.Located, _ error) { found = &l })
 		})
 		s.run(300 * time.Millisecond)

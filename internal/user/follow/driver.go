@@ -52,6 +52,9 @@ func (h *driver) run(ctx context.Context) {
 	rerouted := h.tellRoute()
 	for ticks := time.Tick(h.cfg.Interval); ; {
 		place, changed := h.gateway.Place()
+		if place.Reboots > h.place.Reboots {
+			h.tasks.Go(func() { _ = h.confirm(ctx) }) // no order reaches another desktop even if this fails
+		}
 		h.locate(place)
 		select {
 		case <-ticks:
@@ -154,7 +157,7 @@ func (h *driver) use(ctx context.Context, site cluster.Site) {
 
 // unpinned returns the desktop's revision for an order, unless it is pinned. The cluster would take an admin's following for their decision.
 func (h *driver) unpinned(ctx context.Context) (seen string, _ error) {
-	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
+	found, err := h.api.Again(ctx, h.first)
 	if found.GetDesktop().GetPin() != nil {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("desktop %s is pinned by an operator", h.cfg.Desktop))
 	}

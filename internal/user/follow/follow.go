@@ -52,6 +52,7 @@ type Config struct {
 type Session struct {
 	cfg     Config
 	api     *client.Client
+	first   *apiv1.GetDesktopResponse // the desktop as it was found, which is the only one of its name that is followed
 	gateway *gateway.Client
 	ports   *ports.Dialer
 
@@ -60,6 +61,7 @@ type Session struct {
 	notifying  sync.Mutex
 	waking     sync.Mutex
 	unanswered atomic.Int64          // when the user was last told so, as a clock.Time
+	confirmed  atomic.Int64          // the reboots after which the desktop is known to be the same
 	woke       atomic.Int64          // the clock.Time of the latest start
 	silent     atomic.Pointer[error] // why the desktop does not answer, once that has been told
 	refusal    atomic.Pointer[error] // the API's, if that ended the Session
@@ -83,6 +85,7 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if err != nil {
 		return nil, err
 	}
+	s.first = found
 	s.gateway, err = gateway.Open(ctx, gateway.Config{
 		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
 		Trails: cmp.Or(client.CachePath(cfg.Settings.Authority, "sessions"), homelessTrails(cfg.Settings.Authority)),
@@ -112,6 +115,17 @@ func homelessTrails(trust *pki.Trust) string {
 // Dial connects to one of the desktop's services, and waits if it is not running. It too starts one that has powered off.
 // The errors are those of package gateway.
 func (s *Session) Dial(ctx context.Context, service string) (net.Conn, error) {
+	conn, err := s.dial(ctx, service)
+	if err != nil || pki.IsUserToken(s.cfg.Settings.Token) { // which opens nobody else's desktop
+		return conn, err
+	}
+	if err := s.confirm(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+func (s *Session) dial(ctx context.Context, service string) (net.Conn, error) {
 	defer s.wakeIfSlow(ctx, s.gateway.Silence)()
 	if number, ok := strings.CutPrefix(service, portPrefix); ok {
 		if port, err := strconv.ParseUint(number, 10, 16); err == nil {

@@ -62,7 +62,7 @@ func (h *driver) listen(ctx context.Context) {
 
 func (h *driver) inquire(ctx context.Context) {
 	heard, _ := h.gateway.Place() // before the call, so that no move can make the answer seem old
-	found, err := h.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: h.cfg.Desktop})
+	found, err := h.api.Again(ctx, h.first)
 	if d := found.GetDesktop(); d.GetState() == apiv1.DesktopState_DESKTOP_STATE_RUNNING && d.GetEpoch() < uint64(heard.Epoch) {
 		h.gateway.WentBack(heard)
 	}

@@ -46,7 +46,7 @@ func (s *Session) wakeIfSilent(ctx context.Context, silence time.Duration) {
 		return
 	}
 	defer s.waking.Unlock()
-	found, _ := s.api.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: s.cfg.Desktop}) // the driver tells of a failure
+	found, _ := s.api.Again(ctx, s.first) // the driver tells of a failure
 	s.wake(ctx, found)
 	_ = clock.Sleep(ctx, min(silence/2, wakeAtLeastEvery)) // the caller sees ctx end too
 }

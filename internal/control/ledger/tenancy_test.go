@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+func TestOnlyItsLastUserIsGivenARunningDesktop(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	toBob := SetUser{Name: "ann", User: "bob", Vacant: true}
+	require.ErrorIs(t, f.try(toBob), ErrOccupied)
+	f.do(SetUser{Name: "ann", Vacant: true})
+	require.ErrorIs(t, f.try(toBob), ErrOccupied, "by way of nobody")
+	require.ErrorIs(t, f.try(SetUser{Name: "ann", User: "ann", Generation: 1, Vacant: true}), ErrOccupied, "a namesake")
+	f.do(SetUser{Name: "ann", User: "ann", Vacant: true})
+	f.do(SetPower{Name: "ann"})
+	f.do(toBob)
+}
+
+func TestARecordKnowsWhoseEachTokenIs(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	f.do(SetUser{Name: "ann", User: "ann", Generation: 7})
+	f.issue(0)
+	require.EqualValues(t, 7, f.Users["ann"][0].Generation)
+	require.EqualValues(t, 7, f.TokensOf("ann", noon)[0].Generation)
+}
+
+func TestARestoredDesktopInheritsNoNamesakesToken(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	f.do(SetUser{Name: "ann", User: "ann", Generation: 1, Undeleted: true, Unasked: []cluster.Site{"b"}})
+	own, namesakes := Token{ID: pki.TokenID{1}, Generation: 1}, Token{ID: pki.TokenID{2}, Generation: 2}
+	f.do(Inherit{Name: "ann", User: "ann", Epoch: 1, From: "b", Tokens: []Token{own, namesakes}})
+	require.Equal(t, []pki.TokenID{own.ID}, f.Desktop("ann").Unrevoked())
+}
+
+func TestALedgerInVersion4KeepsNoTenancy(t *testing.T) {
+	f := annsFixture(t)
+	f.Version = Version4
+	f.do(SetUser{Name: "ann", User: "bob", Generation: 2, Vacant: true})
+	require.Zero(t, f.Desktop("ann").Tenancy)
+}
+
+func TestADesktopIsIntendedForItsUserUntilItIsFirstAssigned(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	spec := f.Desktop("ann").Spec
+	spec.ID = "b0b"
+	f.do(Create{Name: "bob", Spec: spec, User: "bob"})
+	f.do(Grant{Name: "bob", ID: spec.ID, Epoch: 1})
+	require.Equal(t, "bob", f.Desktop("bob").Intended)
+	f.do(SetUser{Name: "bob"})
+	require.Empty(t, f.Desktop("bob").Intended)
+}
+
+func TestALateTokenIsRefusedAfterARevocationDuringACutover(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	issue := AddToken{Name: "ann", User: "ann", ID: pki.TokenID{1}}
+	late := f.look(issue)
+	f.do(RequestMove{Name: "ann", ID: "m", To: "b"})
+	f.do(Open{Name: "ann", Epoch: 1, MoveID: "m", To: "b/1"})
+	f.do(Revoke{Revocations: []Revocation{{User: "ann", Before: noon}}})
+	f.do(Close{Name: "ann", Epoch: 2})
+	require.ErrorIs(t, f.give(late), ErrOvertaken)
+	require.NoError(t, f.give(f.look(issue)))
+}
+
+func TestARestoreOfTheOnlySiteEndsItsTokens(t *testing.T) {
+	for alone, want := range map[bool]Standing{true: Banned, false: Welcome} {
+		f := annsFixture(t).upgraded()
+		if alone {
+			f.Directory.Sites = []cluster.Site{f.Site}
+		}
+		old := f.issue(0)
+		f.coldStart()
+		require.Equal(t, Welcome, f.Desktop("ann").Standing(old), "after a power cut")
+		renewed := f.issue(time.Second)
+		_ = f.at(0, Assign{Name: "ann", Copied: true}) // which tells of the copies even if it is late
+		require.Equal(t, want, f.Desktop("ann").Standing(old))
+		require.Equal(t, want, f.recorded(old))
+		require.Equal(t, Welcome, f.Desktop("ann").Standing(renewed))
+	}
+}

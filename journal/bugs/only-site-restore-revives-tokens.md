@@ -1,0 +1,15 @@
+# A restore of a cluster's only site revived revoked tokens
+
+**Found by** a tester of 044f7a6.
+
+**How it showed.** The revoked token opened its desktop seconds after the restore.
+
+**Cause.** The review had no other site to ask.
+
+**Fix.** From protocol version 5, an only site notes its live tokens when it restarts, and revokes them all once a failover finds that two replicas are copies of their files. That comes before the desktop boots.
+
+**Rejected.** Shutting tokens after every restart of the whole site. Each power cut would keep all users out until an operator came.
+
+**Cost.** After such a restore, or a move of all data folders at once, every user needs a new token. **Still open:** a snapshot of whole disks leaves the same bytes as a power cut, and so does not show. Nor does a restore of all of several sites, and operators' credentials are not covered.
+
+**Test.** `TestARestoreOfTheOnlySiteEndsItsTokens`.
