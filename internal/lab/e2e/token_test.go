@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -92,7 +94,11 @@ func everyProcedureRefuses(w *world) {
 	answers := make(chan [2]string)
 	for i := range service.Methods().Len() {
 		for _, token := range []string{user.client.Token, invented} {
-			method, body, kind := service.Methods().Get(i), []byte(`{"name":"bobs","to":"nowhere","site":"nowhere"}`), "application/json"
+			method, kind := service.Methods().Get(i), "application/json"
+			fields := map[string]string{"name": "bobs", "to": "nowhere", "site": "nowhere"}
+			maps.DeleteFunc(fields, func(name, _ string) bool { return method.Input().Fields().ByJSONName(name) == nil })
+			body, err := json.Marshal(fields)
+			require.NoError(w.t, err)
 			if method.IsStreamingClient() || method.IsStreamingServer() {
 				body, kind = append([]byte{0, 0, 0, 0, byte(len(body))}, body...), "application/connect+json"
 			}
