@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -100,6 +101,11 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
 	if q.GetThisNode() {
 		err := s.catchUp(ctx)
+		s.Site.Read(func(state *ledger.State) {
+			if state.Removing(s.self) && !s.Site.Agent.Copies().AsideIsKnown() {
+				err = errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
+			}
+		})
 		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies())}, err
 	}
 	sites, err := s.chooseSites(q.GetSite())
@@ -154,14 +160,16 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 	return drains, err
 }
 
-// awaitCopies keeps a node's drain from being done while the node has a copy of memory that no other has yet. Only the node knows.
+// awaitCopies keeps a node's drain from being done while the node has a copy of memory that no other has yet, or disks aside that its site has not heard of. Only the node knows.
 func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv1.Drain) {
 	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 	defer cancel()
 	answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	drain.Standbys = answer.GetUnsafeCopies()
 	drain.Done = err == nil && drain.GetStandbys() == 0
-	if !drain.GetDone() {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		drain.Obstacles = append(drain.Obstacles, client.Message(err))
+	} else if !drain.GetDone() {
 		drain.Obstacles = append(drain.Obstacles, "its copies of desktops' memory are being passed to other nodes")
 	}
 }

@@ -54,7 +54,7 @@ func (s *server) awaitLayers(ctx context.Context, node cluster.Node, drain *apiv
 	scarce := slices.DeleteFunc(slices.Collect(maps.Keys(needed)), func(layer page.Hash) bool {
 		name := layer.String()
 		copies := slices.DeleteFunc(slices.Clone(staying), func(n cluster.Node) bool { return !slices.Contains(held[n], name) })
-		return len(copies) >= 2 || answered && !slices.Contains(own, name)
+		return len(copies) >= ledger.LayerCopies || answered && !slices.Contains(own, name)
 	})
 	if len(scarce) == 0 {
 		return nil
@@ -74,23 +74,38 @@ func imagesWith(images map[string]ledger.Image, layers []string) []string {
 	})
 }
 
-// stockAlarms names the site's images that no desktop could boot from, and says if it could not fail a node over.
-// Only a node that lacks an image itself asks the porters.
+// stockAlarms names the site's images that no desktop could boot from and the desktops whose layers it could lose, and says if it could not fail a node over.
 func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
-	var porters []cluster.Node
+	var up []cluster.Node
 	var images map[string]ledger.Image
+	desktops := map[string][]page.Hash{}
 	s.Site.Read(func(state *ledger.State) {
-		if layers, nodes := state.Rollout(); !s.Maintainer.Holds(layers) {
-			porters, images = nodes, maps.Clone(state.Images)
+		_, up = state.Rollout()
+		images = maps.Clone(state.Images)
+		for name, d := range state.Desktops {
+			if d.Presence == ledger.Resident {
+				desktops[name] = d.Spec.Layers
+			}
 		}
 		if err := state.ErrIfNoFailover(""); err != nil {
 			alarms = append(alarms, err.Error())
 		}
 	})
+	copies, silent := map[string]int{}, 0 // a node that is silent has an alarm of its own
 	var layers []string
-	for _, r := range gather(ctx, porters, neighboursWithin, s.layersOf) {
+	for _, r := range gather(ctx, up, neighboursWithin, s.layersOf) {
 		layers = append(layers, r.value.GetUnobtainable()...)
+		if countCopies(copies, r.value); r.err != nil {
+			silent++
+		}
 	}
+	scarce := prose.Findings{}
+	for name, under := range desktops {
+		if slices.ContainsFunc(texts(under), func(layer string) bool { return copies[layer]+silent < ledger.LayerCopies }) {
+			scarce.Add("a layer of the disk is on fewer than two nodes that are up (if that lasts, look at their free disk and their logs)", name)
+		}
+	}
+	alarms = append(alarms, scarce.Sentences()...)
 	if names := imagesWith(images, layers); len(names) > 0 {
 		alarms = append(alarms, "images have no whole copy at this site, because no node that answers has supplied one or no node here has the room "+
 			"(import the same disk again, free some space, or run 'driftdesk image rm'): "+enumerate(names))
@@ -98,35 +113,51 @@ func (s *server) stockAlarms(ctx context.Context) (alarms []string) {
 	return alarms
 }
 
+func countCopies(copies map[string]int, stock *apiv1.ListLayersResponse) {
+	for _, h := range stock.GetHoldings() {
+		for _, layer := range h.GetLayers() {
+			copies[layer]++
+		}
+	}
+}
+
 // weighLastCopies adds to the drain of this site, which has no desktops left, what would be lost if the site were removed.
-// The drain is not done while a desktop that may have left it has a layer on only one node of its new site.
+// The drain is not done while another site needs a layer that this one may have, or may need it, and two other copies are not known.
 func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
-	others := without(s.sites(), []string{string(s.self.Site())})
-	ours := slices.Concat(slices.Collect(maps.Values(s.holdings(ctx, s.upNodes())))...)
-	listed, held, silent := map[string]bool{}, map[string]bool{}, map[cluster.Site]bool{}
-	for i, r := range gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
+	others, nodes := without(s.sites(), []string{string(s.self.Site())}), slices.Clone(s.Roster.Nodes(s.self.Site()))
+	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(nodes, state.LockedOut) })
+	up := s.upNodes()
+	held := s.holdings(ctx, up)
+	ours := slices.Concat(slices.Collect(maps.Values(held))...)
+	mayHave := func(layer string) bool { return len(held) < len(nodes) || slices.Contains(ours, layer) }
+	stocks := gather(ctx, others, layersWithin+neighboursWithin, func(ctx context.Context, site cluster.Site) (*apiv1.ListLayersResponse, error) {
 		return s.ListLayers(ctx, &apiv1.ListLayersRequest{Site: string(site)})
-	}) {
-		silent[others[i]] = r.err != nil
-		if images := thinlyHeld(r.value, ours); len(images) > 0 {
-			drain.Done = false
-			drain.Obstacles = append(drain.Obstacles, fmt.Sprintf("only one node of site %s has yet got the layers of %s, which its desktops use", others[i], enumerate(images)))
+	})
+	listed, elsewhere, silent := map[string]bool{}, map[string]int{}, map[cluster.Site]bool{}
+	for _, r := range stocks {
+		countCopies(elsewhere, r.value)
+	}
+	last := len(held) < max(len(up), 1) || slices.ContainsFunc(ours, func(layer string) bool { return elsewhere[layer] < ledger.LayerCopies })
+	for i, r := range stocks {
+		var obstacle string
+		if silent[others[i]] = r.err != nil; silent[others[i]] && last {
+			obstacle = fmt.Sprintf("site %s does not answer, and may need layers of which this site has the last copies", others[i])
+		} else if images := thinlyHeld(r.value, mayHave, elsewhere); len(images) > 0 {
+			obstacle = fmt.Sprintf("fewer than two nodes of site %s have yet got the layers of %s, which it uses", others[i], enumerate(images))
+		}
+		if obstacle != "" {
+			drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
 		}
 		for _, use := range r.value.GetUses() {
 			key := strings.Join(use.GetImage().GetLayers(), " ")
 			listed[key] = listed[key] || use.GetNamed()
-		}
-		for _, h := range r.value.GetHoldings() {
-			for _, layer := range h.GetLayers() {
-				held[layer] = true
-			}
 		}
 	}
 	found := prose.Findings{}
 	s.Site.Read(func(state *ledger.State) {
 		for name, image := range state.Images {
 			layers := texts(image.Layers)
-			if !listed[strings.Join(layers, " ")] || slices.ContainsFunc(layers, func(layer string) bool { return !held[layer] }) {
+			if !listed[strings.Join(layers, " ")] || slices.ContainsFunc(layers, func(layer string) bool { return elsewhere[layer] == 0 }) {
 				found.Add("no other site that answers has these images, so run 'driftdesk image push' and let them arrive before you remove this one", name)
 			}
 		}
@@ -139,14 +170,17 @@ func (s *server) weighLastCopies(ctx context.Context, drain *apiv1.Drain) {
 	drain.Cautions = append(drain.Cautions, found.Sentences()...)
 }
 
-// thinlyHeld returns the images under another site's desktops that have one of the given layers on only one of its nodes.
-func thinlyHeld(there *apiv1.ListLayersResponse, ours []string) (images []string) {
-	thin := func(name string) bool {
-		having := slices.DeleteFunc(slices.Clone(there.GetHoldings()), func(h *apiv1.ListLayersResponse_Holding) bool { return !slices.Contains(h.GetLayers(), name) })
-		return len(having) == 1 && len(there.GetHoldings()) > 1 && slices.Contains(ours, name)
-	}
+// thinlyHeld returns the images that another site needs this one for. A layer under its desktops must be on two of its own nodes.
+// One of an image that it only lists must be on two nodes elsewhere than here.
+func thinlyHeld(there *apiv1.ListLayersResponse, mayHave func(layer string) bool, elsewhere map[string]int) (images []string) {
+	own := map[string]int{}
+	countCopies(own, there)
 	for _, use := range there.GetUses() {
-		if use.GetDesktops() > 0 && slices.ContainsFunc(use.GetImage().GetLayers(), thin) {
+		copies := elsewhere
+		if use.GetDesktops() > 0 {
+			copies = own
+		}
+		if slices.ContainsFunc(use.GetImage().GetLayers(), func(layer string) bool { return copies[layer] < ledger.LayerCopies && mayHave(layer) }) {
 			images = append(images, use.GetImage().GetName())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -179,7 +180,7 @@ func (s *server) spreadRoster(ctx context.Context) []string {
 	return texts(s.Members.Spread(ctx, s.sites()))
 }
 
-// errIfNotEmptied refuses the last step of a removal that has been taken back.
+// errIfNotEmptied refuses the last step of a removal that is not done, or has been taken back.
 func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 	answer, err := s.ListDrains(ctx, &apiv1.ListDrainsRequest{Site: string(node.Site())})
 	if err != nil {
@@ -192,8 +193,11 @@ func (s *server) errIfNotEmptied(ctx context.Context, node cluster.Node) error {
 		case d.GetTarget() != string(node):
 		case d.GetRemovalOvertaken():
 			return fmt.Errorf("node %s %w, by a drain: repeat 'driftdesk node remove' to lock it out", node, ledger.ErrOvertaken)
-		case d.GetRemoving() && d.GetDesktops()+d.GetReplicas() == 0:
+		case d.GetRemoving() && d.GetDone():
 			return nil
+		case d.GetRemoving():
+			left := fmt.Sprintf("it has %d desktops, %d replicas and %d standbys", d.GetDesktops(), d.GetReplicas(), d.GetStandbys())
+			return errorf(connect.CodeFailedPrecondition, "the removal of node %s is not done: %s", node, strings.Join(append([]string{left}, d.GetObstacles()...), "; "))
 		}
 	}
 	return fmt.Errorf("node %s %w: its removal has been taken back", node, ledger.ErrOvertaken)

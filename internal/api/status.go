@@ -31,8 +31,11 @@ func (s *server) Status(ctx context.Context, q *apiv1.StatusRequest) (*apiv1.Sta
 func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, error) {
 	if site == s.self.Site() {
 		status := &apiv1.Site{Name: string(site)}
-		if s.survey(ctx, status); status.GetLeader() != "" {
-			status.Alarms = append(status.Alarms, s.stockAlarms(ctx)...)
+		stock := make(chan []string, 1) // both may wait for a silent node
+		go func() { stock <- s.stockAlarms(ctx) }()
+		s.survey(ctx, status)
+		if alarms := <-stock; status.GetLeader() != "" {
+			status.Alarms = append(status.Alarms, alarms...)
 			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value
 			status.Out, status.In = seen.GetOut(), seen.GetIn()
 		}

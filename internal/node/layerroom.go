@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -14,4 +17,12 @@ func (n *node) hasLayerRoom(bytes int64) bool {
 		space.Free += standbys
 	}
 	return !space.Short()
+}
+
+// watchLayers keeps the ledger told which layers this node cannot store, so that it places their desktops elsewhere.
+func (n *node) watchLayers(ctx context.Context) error {
+	for clock.Sleep(ctx, measureSpaceEvery) == nil {
+		_ = n.site.ReportUnstored(ctx, n.depot.Unstored()) // the next round tries again
+	}
+	return nil
 }

@@ -212,6 +212,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
+	g.Go(func() error { return n.watchLayers(ctx) })
 	g.Go(func() error { return n.watchDetours(ctx) })
 	g.Go(func() error { return n.awaitStragglers(ctx) })
 	g.Go(func() error { return n.recordTraffic(ctx) })

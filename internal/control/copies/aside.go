@@ -233,8 +233,20 @@ func (f *Folders) Aside() (list []ledger.Aside) {
 	return slices.Compact(list)
 }
 
+// AsideIsKnown reports whether the ledger has all that this node has set aside, or will of the folders that the daemon found.
+func (f *Folders) AsideIsKnown() bool {
+	return f.allSorted() && slices.Equal(f.Aside(), f.node.State().Asides[f.node.Self.Node])
+}
+
+func (f *Folders) allSorted() bool {
+	f.sorted = f.sorted || f.swept && !f.undecided && len(f.removing) == 0
+	return f.sorted
+}
+
 // AsideLayers returns the layers that the copies which this node has set aside need, and whether some copy does not say.
+// That is unknown too until the folders that the daemon found are sorted, since any of them may yet be set aside.
 func (f *Folders) AsideLayers() (layers []page.Hash, unknown bool) {
+	unknown = !f.allSorted()
 	for _, c := range f.asides.kept {
 		if c.label == nil {
 			unknown = true

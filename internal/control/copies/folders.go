@@ -80,6 +80,8 @@ type Folders struct {
 	found      bool            // the daemon found a folder as it started
 	copied     []string        // those of them that the last daemon did not write
 	swept      bool            // every one of them is in use, or on its way out
+	undecided  bool            // the last sweep left some folder for the ledger's review to judge
+	sorted     bool            // none of them is still on its way
 	unlabelled []Label         // the first is being written
 	loans      loans
 	asides     *asides
@@ -226,6 +228,8 @@ func (f *Folders) sweep() {
 		}
 		if f.swept && !f.node.Current() {
 			folders = nil
+		} else {
+			f.undecided = false
 		}
 		again := err != nil && !errors.Is(err, fs.ErrNotExist)
 		f.swept = f.swept || !again
@@ -234,7 +238,7 @@ func (f *Folders) sweep() {
 			dir := path.Join(f.desktopsDir(), folder)
 			if h := f.holdings[name]; name != "" && !f.removing[dir] && (h == nil || h.replica == nil || h.replicaID != id) {
 				if doubt := f.node.State().Doubts(f.node.Self.Node, name, id); doubt == "" && f.node.State().Directory.Review.Round != 0 && !f.node.State().Ended(name, id) {
-					again = true // the record may prove to be older than the folder
+					again, f.undecided = true, true // the record may prove to be older than the folder
 				} else {
 					f.remove(f.node.State().Desktop(name), dir, doubt)
 				}

@@ -7,6 +7,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 )
 
+// LayerCopies is how many nodes of a site must have each layer under its desktops.
+const LayerCopies = 2
+
 // SetUnstored is a node's word on which layers it lacks because its disk has no room for them, or fails to write them.
 // It cannot run the desktops that lie on those, and a spare takes its place among their replicas.
 type SetUnstored struct{ Layers []page.Hash }
@@ -32,4 +35,20 @@ func (s *State) CanStore(node cluster.Node, spec Spec) bool {
 func (s *State) storingFirst(nodes []cluster.Node, spec Spec) []cluster.Node {
 	able := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !s.CanStore(n, spec) })
 	return append(able, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return s.CanStore(n, spec) })...)
+}
+
+// Seconders returns the nodes that a keeper may ask to hold a second copy of a desktop's layers: its peers, and the rest.
+// Those whose disks are slow are left out unless all are, since they may never answer.
+func (s *State) Seconders(d *Desktop, keeper cluster.Node) (peers, spares []cluster.Node) {
+	nodes := without(s.upNodes(s.byCopies), keeper)
+	if quick := slices.DeleteFunc(slices.Clone(nodes), s.SlowToStore); len(quick) > 0 {
+		nodes = quick
+	}
+	peers = among(nodes, d.Copies())
+	return peers, slices.DeleteFunc(nodes, func(n cluster.Node) bool { return slices.Contains(peers, n) })
+}
+
+// SlowToStore reports whether a node is ailing for a disk that is slow, or hangs.
+func (s *State) SlowToStore(node cluster.Node) bool {
+	return s.Ailing(node) && s.Nodes[node].Ailment.Cause == SlowDisk
 }

@@ -3,7 +3,9 @@ package site
 import (
 	"context"
 	"maps"
+	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -18,4 +20,16 @@ func (h *Handle) ReportUnable(ctx context.Context, guests map[string]string) err
 		return nil
 	}
 	return h.Apply(ctx, ledger.SetUnable{Guests: guests})
+}
+
+// ReportUnstored is ReportUnable for the layers that this node cannot store.
+func (h *Handle) ReportUnstored(ctx context.Context, layers []page.Hash) error {
+	var news bool
+	h.Read(func(state *ledger.State) {
+		news = state.Version >= ledger.Version5 && !slices.Equal(layers, state.Nodes[h.Agent.cfg.Self.Node].Unstored)
+	})
+	if !news {
+		return nil
+	}
+	return h.Apply(ctx, ledger.SetUnstored{Layers: layers})
 }

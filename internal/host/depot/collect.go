@@ -26,7 +26,7 @@ func (c *Maintainer) collect(ctx context.Context) {
 }
 
 // sweep removes each layer that for CollectAfter has been neither needed by the site nor held, unless another
-// site needs it and lacks it, or does not say. It takes and returns since when each layer has been unneeded.
+// site needs it and has fewer than two copies, or does not say. It takes and returns since when each layer has been unneeded.
 func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, now time.Time) map[page.Hash]time.Time {
 	own, err := c.depot.Own()
 	if err != nil {
@@ -45,8 +45,8 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 		}
 	}
 	for _, site := range c.otherSites(lost) {
-		if lacked := c.depot.lackedAt(ctx, site, ripe); len(lacked) > 0 && ctx.Err() == nil {
-			c.Log.Info("keeping unused layers for a site that lacks them or does not answer", "site", site, "layers", len(lacked))
+		if lacked := c.depot.scarceAt(ctx, site, ripe); len(lacked) > 0 && ctx.Err() == nil {
+			c.Log.Info("keeping unused layers for a site that lacks a second copy of them or does not answer", "site", site, "layers", len(lacked))
 			ripe = slices.DeleteFunc(ripe, func(layer page.Hash) bool { return slices.Contains(lacked, layer) })
 		} else if ctx.Err() != nil {
 			return after
@@ -65,7 +65,7 @@ func (c *Maintainer) sweep(ctx context.Context, before map[page.Hash]time.Time, 
 }
 
 // Erase removes a deleted desktop's private layer at once, unless the site needs the very same for something else.
-// It fails while another site needs it and lacks it, as for an image that was imported from the same file, or does not say.
+// It fails while another site needs it and has fewer than two copies, as for an image that was imported from the same file, or does not say.
 func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 	since, needed := time.Now(), false
 	var others []cluster.Site
@@ -81,7 +81,7 @@ func (c *Maintainer) Erase(ctx context.Context, layer page.Hash) error {
 		var asking errgroup.Group
 		for _, site := range others {
 			asking.Go(func() error {
-				if len(c.depot.lackedAt(ctx, site, []page.Hash{layer})) > 0 {
+				if len(c.depot.scarceAt(ctx, site, []page.Hash{layer})) > 0 {
 					return fmt.Errorf("site %s still needs a copy of its private layer, or does not answer", site)
 				}
 				return nil
@@ -105,12 +105,13 @@ const retryErasing = time.Second
 func (c *Maintainer) eraseRestored(ctx context.Context) {
 	left, _ := c.depot.Own() // collection reports a failure
 	for wait := retryErasing; len(left) > 0 && clock.Sleep(ctx, wait) == nil; {
-		if !c.Read(func(state *ledger.State) {
-			needed, unknown := c.needed(state)
-			left = slices.DeleteFunc(left, func(layer page.Hash) bool {
-				return unknown || needed[layer] || !slices.Contains(state.ErasedLayers, layer)
-			})
-		}) {
+		unknown := true
+		c.Read(func(state *ledger.State) {
+			var needed map[page.Hash]bool
+			needed, unknown = c.needed(state)
+			left = slices.DeleteFunc(left, func(layer page.Hash) bool { return needed[layer] || !slices.Contains(state.ErasedLayers, layer) })
+		})
+		if unknown {
 			continue
 		}
 		left = slices.DeleteFunc(left, func(layer page.Hash) bool { return c.Erase(ctx, layer) == nil })

@@ -100,3 +100,22 @@ func TestALayerStaysWhileACopyThatIsSetAsideMayNeedIt(t *testing.T) {
 	unknown = false
 	require.False(t, survives())
 }
+
+func TestARestoredLayerIsErasedOnlyOnceNoFolderMayNeedIt(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	state, looks := ledger.NewState("a"), 0
+	state.ErasedLayers = layers
+	NewMaintainer(shelves[0].Depot, Care{
+		Read: func(f func(*ledger.State)) bool {
+			f(state)
+			return true
+		},
+		Aside: func() ([]page.Hash, bool) {
+			looks++
+			require.True(t, shelves[0].Has(layers[0]))
+			return nil, looks == 1
+		},
+	}).eraseRestored(t.Context())
+	require.Greater(t, looks, 2)
+	require.False(t, shelves[0].Has(layers[0]))
+}

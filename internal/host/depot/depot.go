@@ -49,6 +49,9 @@ type Depot struct {
 	urgent map[page.Hash]int                     // calls of ensure under way
 	idle   map[page.Hash]context.CancelCauseFunc // the calls of ensureIdly under way
 	erased map[page.Hash]func() (needed bool)    // by this daemon, with the test of whether the site wants each again
+
+	unstored map[page.Hash]time.Time // when the disk last refused each
+	vouched  map[vouch]time.Time
 }
 
 // New serves the library to other nodes.
@@ -60,10 +63,13 @@ func New(library *image.Library, self cluster.Node, roster *cluster.Roster, tran
 			_ = library.Serve(ctx, &scheduled{conn, ctx, flow, class, time.Now()}) // the node that asked reports the failure, and tries another
 		})
 	}
-	return &Depot{
+	d := &Depot{
 		Library: library, self: self, roster: roster, transport: transport,
 		urgent: map[page.Hash]int{}, idle: map[page.Hash]context.CancelCauseFunc{}, erased: map[page.Hash]func() bool{},
+		unstored: map[page.Hash]time.Time{}, vouched: map[vouch]time.Time{},
 	}
+	transport.Handle(copyService, d.takeCopy)
+	return d
 }
 
 // scheduled is a stream whose writes take their turn on the uplinks. It has no worth, which puts it last among copies ahead.
@@ -93,7 +99,7 @@ func (s *scheduled) Write(p []byte) (int, error) {
 func (d *Depot) Image(ctx context.Context, layers []page.Hash, likely ...cluster.Site) (*image.Image, error) {
 	defer d.Hold(layers...)()
 	for _, layer := range layers {
-		if err := d.ensure(ctx, layer, likely); err != nil {
+		if err := d.ensure(ctx, layer, d.sources(likely)); err != nil {
 			return nil, err
 		}
 	}
@@ -101,7 +107,7 @@ func (d *Depot) Image(ctx context.Context, layers []page.Hash, likely ...cluster
 }
 
 // ensure gets a layer at the rank of a move. It takes over from an idle fetch, and keeps what that has brought.
-func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Site) error {
+func (d *Depot) ensure(ctx context.Context, layer page.Hash, sources iter.Seq[cluster.Node]) error {
 	defer d.Hold(layer)()
 	if d.stayGone(layer) {
 		return &image.MissingError{Layer: layer}
@@ -119,7 +125,7 @@ func (d *Depot) ensure(ctx context.Context, layer page.Hash, likely []cluster.Si
 			delete(d.urgent, layer)
 		}
 	}()
-	return d.Ensure(ctx, layer, d.sources(likely), d.dialer(urgentService))
+	return d.fetch(ctx, layer, sources, urgentService)
 }
 
 // stayGone reports whether the layer was erased, and is not needed again. A reader that has it open takes the erasure for rot.
@@ -150,7 +156,7 @@ func (d *Depot) ensureIdly(ctx context.Context, layer page.Hash, sources iter.Se
 	}
 	d.idle[layer] = cancel
 	d.mu.Unlock()
-	err := d.Ensure(ctx, layer, sources, d.dialer(idleService))
+	err := d.fetch(ctx, layer, sources, idleService)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.idle, layer)
@@ -171,7 +177,7 @@ func (d *Depot) dialer(service string) func(context.Context, cluster.Node) (net.
 func (d *Depot) Mend(ctx context.Context, layer page.Hash) (damage *image.CorruptError, err error) {
 	err = d.Scrub(ctx, layer)
 	if damage, corrupt := errors.AsType[*image.CorruptError](err); corrupt {
-		return damage, d.ensure(ctx, layer, nil)
+		return damage, d.ensure(ctx, layer, d.sources(nil))
 	}
 	return nil, err
 }

@@ -71,6 +71,13 @@ type shelf struct {
 	dir string
 }
 
+// block keeps the shelf from storing a layer.
+func (s shelf) block(t *testing.T, layer page.Hash) (unblock func()) {
+	part := image.LayerPath(s.dir, layer) + ".partial"
+	require.NoError(t, os.Mkdir(part, 0o700))
+	return func() { require.NoError(t, os.Remove(part)) }
+}
+
 // newSite starts a site's depots, each on a loopback address of its own. The first holds a layer.
 func newSite(t *testing.T) (shelves []shelf, layers []page.Hash, content []byte) {
 	authority, err := pki.NewAuthority()

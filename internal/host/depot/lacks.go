@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,7 +81,8 @@ func readLacks(r io.Reader) ([]page.Hash, error) {
 	return lacks, binary.Read(r, binary.LittleEndian, lacks)
 }
 
-func (d *Depot) ask(ctx context.Context, node cluster.Node, service string) ([]page.Hash, error) {
+// ask sends a list of layers, if there are any, and returns the list that the node answers with.
+func (d *Depot) ask(ctx context.Context, node cluster.Node, service string, layers ...page.Hash) ([]page.Hash, error) {
 	ctx, cancel := context.WithTimeout(ctx, lacksWithin)
 	defer cancel()
 	conn, err := d.transport.Dial(ctx, node, service)
@@ -89,19 +91,40 @@ func (d *Depot) ask(ctx context.Context, node cluster.Node, service string) ([]p
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if len(layers) > 0 {
+		if _, err := conn.Write(encodeLacks(layers)); err != nil {
+			return nil, err
+		}
+	}
 	return readLacks(conn)
 }
 
 // lackedAt returns those of the layers that a site needs and that none of its nodes has, leaving this one out.
 // It returns them all if no node answers.
 func (d *Depot) lackedAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
-	layers = slices.Clone(layers)
+	return d.heldByFewer(ctx, site, layers, 1)
+}
+
+// scarceAt returns those of the layers that a site may need, and might lose with one node. No copy of them may be removed.
+func (d *Depot) scarceAt(ctx context.Context, site cluster.Site, layers []page.Hash) []page.Hash {
+	return d.heldByFewer(ctx, site, layers, ledger.LayerCopies)
+}
+
+// heldByFewer returns the layers of which fewer than so many nodes of a site say that they do not lack them.
+func (d *Depot) heldByFewer(ctx context.Context, site cluster.Site, layers []page.Hash, nodes int) []page.Hash {
+	layers, content := slices.Clone(layers), map[page.Hash]int{}
 	for node := range d.nodesOf(site) {
 		if len(layers) == 0 {
 			break
 		}
 		if lacks, err := d.ask(ctx, node, lackService); err == nil {
-			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool { return !slices.Contains(lacks, layer) })
+			before := maps.Clone(content) // a layer may be given twice
+			layers = slices.DeleteFunc(layers, func(layer page.Hash) bool {
+				if !slices.Contains(lacks, layer) {
+					content[layer] = before[layer] + 1
+				}
+				return content[layer] >= nodes
+			})
 		}
 	}
 	return layers

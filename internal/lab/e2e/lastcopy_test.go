@@ -51,6 +51,9 @@ func TestASitesDrainNamesWhatOnlyThatSiteHas(t *testing.T) {
 	w := onLoopback(t)
 	w.stranded("alice")
 	w.hit(w.KillDaemon, w.Nodes(south)...)
+	w.waitsFor("south does not answer, and may need layers", "site", "drain", "north", "--to", "west")
+	w.imports(west, "same", baseImage(baseKey))
+	w.must("image", "rm", "same", "--site", "west") // its layer stays
 	require.Regexp(t, `(?s)has these images.*: base.*south does not answer.*: alice`, w.must("site", "drain", "north", "--to", "west"))
 	w.must("site", "declare-lost", "south", "--yes")
 	w.waitsFor("all that is left.*alice", "site", "drain", "north", "--to", "west")
@@ -108,16 +111,30 @@ func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
 	w := onLoopback(t)
 	layer := w.imports(north, "own", noise(mib))
 	w.must("desktop", "create", "alice", "--image", "own", "--site", "north", "--memory", "1MiB", "--workload", "off")
-	var blocks []string
-	for _, node := range w.others("south/1") { // where the layer's part would go
-		blocks = append(blocks, w.layerFile(node, layer)+".partial")
-		require.NoError(t, os.Mkdir(blocks[len(blocks)-1], 0o700))
+	peers := w.others("south/1")
+	block := func() {
+		for _, node := range peers { // where the layer's part would go
+			require.NoError(t, os.Mkdir(w.layerFile(node, layer)+".partial", 0o700))
+		}
 	}
+	unblock := func() {
+		for _, node := range peers {
+			require.NoError(t, os.Remove(w.layerFile(node, layer)+".partial"))
+		}
+	}
+	block()
+	require.Contains(t, w.fails(refused, "move", "alice", "south/1"), "only one node of site south can store")
+	unblock()
+	w.heldAt(layer, north, south)
 	move(w.desktop("alice"), "south/1")
-	w.waitsFor("only one node of site south.*own", "site", "drain", "north")
-	for _, block := range blocks {
-		require.NoError(t, os.Remove(block))
+
+	block()
+	for _, node := range peers {
+		require.NoError(t, os.Remove(w.layerFile(node, layer)))
 	}
+	w.alarm(south, "fewer than two nodes.*alice")
+	w.waitsFor("fewer than two nodes of site south.*own", "site", "drain", "north")
+	unblock()
 	require.Contains(t, w.must("site", "drain", "north"), "north is empty")
 	require.Greater(t, len(w.holders(layer)), len(w.Nodes(north))+1)
 }

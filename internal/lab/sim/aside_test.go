@@ -90,10 +90,7 @@ func TestAFolderThatTheLedgerDoesNotListIsKeptUntilItsDesktopIsErased(t *testing
 		stray := s.node("b/2")
 		s.powerCut("b", func(n *node) {
 			if n == stray {
-				own, err := vfs.ReadFile(n.fs, site.LedgerPath(dataDir))
-				s.must(err)
-				n.fs = s.node("a/2").backup()
-				s.must(vfs.WriteFile(n.fs, site.LedgerPath(dataDir), own))
+				s.takesFoldersOf(n, s.node("a/2"))
 			}
 		})
 		s.command("a", ledger.Spread{Name: s.d.name, Site: "b"})

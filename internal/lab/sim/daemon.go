@@ -210,9 +210,13 @@ func (d *daemon) cutShort(job func(), operations int) {
 
 func (d *daemon) boot(rec *ledger.Desktop, done func(guest.Control, error)) {
 	d.later(d.w.between(5*time.Millisecond, 300*time.Millisecond), func() {
-		if d.w.stormy && d.w.chance(0.05) {
+		switch {
+		case d.cramped && len(rec.Spec.Layers) > 0:
+			d.agent.Propose(ledger.SetUnstored{Layers: rec.Spec.Layers}, nil)
+			done(nil, errors.New("no room for a layer"))
+		case d.w.stormy && d.w.chance(0.05):
 			done(nil, errors.New("out of memory"))
-		} else {
+		default:
 			done(d.spawn(rec.Name, rec.Spec), nil)
 		}
 	})

@@ -28,6 +28,7 @@ const (
 type desktop struct {
 	w        *world
 	name, id string
+	layers   []page.Hash
 
 	processes []*process
 	last      *process // to have run
@@ -71,7 +72,7 @@ func (w *world) desktop(name, id string) *desktop {
 }
 
 func (d *desktop) spec() ledger.Spec {
-	return ledger.Spec{ID: d.id, MemoryBytes: desktopMemory, DiskBytes: diskPages * page.Size}
+	return ledger.Spec{ID: d.id, Layers: d.layers, MemoryBytes: desktopMemory, DiskBytes: diskPages * page.Size}
 }
 
 func (d *desktop) exists() bool { return d.record != nil && !d.deleted }

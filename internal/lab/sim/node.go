@@ -46,6 +46,7 @@ type node struct {
 	diskFault  memfs.Hook    // may be nil
 	diskDelay  time.Duration // added to every job that syncs
 	portDelay  time.Duration // added to what it sends inside its site
+	cramped    bool          // its disk has no room for any layer
 	rolledBack bool          // to a disk that may hold what it had erased
 	skew       time.Duration // of its date
 	trouble    trouble

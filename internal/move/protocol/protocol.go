@@ -117,6 +117,9 @@ type (
 		Final  bool
 		Held   bool `cbor:",omitempty"` // by an operator, so a move waits however long it takes
 		Short  bool `cbor:",omitempty"` // with Held: not by an operator, but for want of a third replica
+
+		// Copying, with Held, means that the site is copying the layers among its nodes, so that another site would be no quicker.
+		Copying bool `cbor:",omitempty"`
 	}
 
 	// Described answers Describe.

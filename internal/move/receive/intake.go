@@ -184,10 +184,7 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 // open checks the layers, and takes the standby's memory.
 func (in *intake) open(ctx context.Context) (err error) {
 	defer reassure(func() bool { return true }, in.write)()
-	in.image, err = in.Depot.Image(ctx, in.hello.Spec.Layers, in.from.Site())
-	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) || errors.Is(err, image.ErrTooLarge) {
-		return protocol.Refuse("%s cannot get the desktop's image: %v", in.Self, err)
-	} else if err != nil {
+	if err := in.getLayers(ctx); err != nil {
 		return err
 	}
 	take := in.Shelf.Take

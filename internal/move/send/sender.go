@@ -145,7 +145,8 @@ func (s *sender) run() {
 // failed returns how soon to try again.
 func (s *sender) failed(g goal, err error) time.Duration {
 	failure, outcome := policy.Broken, ledger.Failed
-	switch r, _ := errors.AsType[protocol.Refusal](err); {
+	r, _ := errors.AsType[protocol.Refusal](err)
+	switch {
 	case s.shortfall.Outlasts(time.Now(), r.Short && g.move != "", g.asker), r.Final:
 		failure, outcome = policy.Declined, ledger.Refused
 	case r.Held:
@@ -161,7 +162,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		return s.retries.Refresh(time.Now(), failure, sent)
 	}
 	wait, giveUp := s.retries.Move(time.Now(), failure, sent)
-	stuck := s.detour.Due(time.Now(), sent)
+	stuck := !r.Copying && s.detour.Due(time.Now(), sent)
 	if giveUp || g.roams && stuck { // if the ledger is busy, the move is tried again and ends later
 		s.log.Warn("a move has ended without arriving", "move", g.move, "reason", err)
 		_ = s.mover.cfg.Site.Apply(s.ctx, ledger.EndMove{Name: s.source.Record.Name, ID: g.move, Outcome: outcome, Reason: err.Error(), Report: s.report()})

@@ -1,0 +1,56 @@
+package receive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/move/protocol"
+	"github.com/driftdesk/driftdesk/internal/storage/image"
+)
+
+// getLayers checks this node's copies of the desktop's layers, and fetches those that it lacks.
+func (in *intake) getLayers(ctx context.Context) (err error) {
+	in.image, err = in.Depot.Image(ctx, in.hello.Spec.Layers, in.from.Site())
+	if _, own := errors.AsType[*image.StoreError](err); own && in.Site.ReportUnstored(ctx, in.Depot.Unstored()) == nil {
+		var better bool
+		if in.Site.Do(func() { better = in.betterKeeper(in.Site.Agent.State()) }); better {
+			return fmt.Errorf("it cannot store the desktop's image, and another node may: %w", err)
+		}
+	}
+	if _, missing := errors.AsType[*image.MissingError](err); missing || errors.Is(err, image.ErrWrongParent) || errors.Is(err, image.ErrTooLarge) {
+		return protocol.Refuse("%s cannot get the desktop's image: %v", in.Self, err)
+	} else if err != nil || in.local {
+		return err
+	}
+	return in.secondLayers(ctx)
+}
+
+// secondLayers lets a desktop into the site only once another node has its layers too, since they are part of its disk.
+func (in *intake) secondLayers(ctx context.Context) error {
+	var peers, spares []cluster.Node
+	var version int
+	in.Site.Do(func() {
+		state := in.Site.Agent.State()
+		peers, spares = state.Seconders(state.Desktop(in.name), in.Self)
+		version = state.Version
+	})
+	if version < ledger.Version5 {
+		return nil
+	}
+	err := in.Depot.Second(ctx, in.hello.Spec.Layers, peers)
+	if errors.Is(err, depot.ErrNoSecond) {
+		err = in.Depot.Second(ctx, in.hello.Spec.Layers, spares)
+	}
+	switch site := in.Self.Site(); {
+	case err == nil || ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errors.Is(err, depot.ErrNoSecond) && len(peers)+len(spares) > 0:
+		return protocol.Refuse("only one node of site %s can store the desktop's layers: free some disk on the others, and look at their logs", site)
+	default:
+		return protocol.Refusal{Reason: fmt.Sprintf("only one node of site %s has yet got the desktop's layers", site), Held: true, Copying: true}
+	}
+}

@@ -1,0 +1,13 @@
+# An imported desktop was left with one copy of its layer
+
+**Found by** a tester of the core.
+
+**How it showed.** An imported desktop moved to a site where only its host had room for its private layer. The old site gave up its standby, and collected its three copies. There was no alarm, and the disk was lost with the host's.
+
+**Cause.** A move needed the layers only at its keeper. Collection was content if any one node of a site had a layer.
+
+**The fix.** [Two nodes must vouch for a layer](../layer-copies.md) before a desktop comes, and before another site collects or erases its copies. That also covers a standby that a quota evicts. `status` has an alarm for a desktop with fewer.
+
+**Cost.** The first move of an image to a site also waits for one copy over the LAN, and for its check. Any other transfer waits for one handshake on the LAN, at most every 5 s for each image. Neither is in the freeze. A site with room on only one node now refuses the move.
+
+**Tests.** `TestASecondCopyIsProvedOrRefused`, `TestALayerIsScarceUntilTwoNodesOfItsSiteSayThatTheyHaveIt`, and on real nodes `TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft`.
