@@ -13628,7 +13628,10 @@ type ImportImageRequest_Header struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// An image to stack on. The new layer then keeps only the blocks that differ from it.
-	Parent        string `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent string `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The disk is one user's, for CreateDesktop with private_image. It is erased if the import fails,
+	// or if no desktop has taken it by the time that its name is removed, which the site does after ten minutes.
+	Private       bool   `protobuf:"varint,4,opt,name=private,proto3" json:"private,omitempty"`
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -13683,6 +13686,13 @@ func (x *ImportImageRequest_Header) GetParent() string {
 		return x.Parent
 	}
 	return ""
+}
+
+func (x *ImportImageRequest_Header) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
 }
 
 func (x *ImportImageRequest_Header) GetSeen() string {
@@ -14589,16 +14599,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"N\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
-	"\x05sites\x18\x02 \x03(\v2\x12.driftdesk.v1.SiteR\x05sites\"\xd5\x02\n" +
+	"\x05sites\x18\x02 \x03(\v2\x12.driftdesk.v1.SiteR\x05sites\"\xf0\x02\n" +
 	"\x12ImportImageRequest\x12A\n" +
 	"\x06header\x18\x01 \x01(\v2'.driftdesk.v1.ImportImageRequest.HeaderH\x00R\x06header\x12A\n" +
 	"\x06extent\x18\x02 \x01(\v2'.driftdesk.v1.ImportImageRequest.ExtentH\x00R\x06extent\x12\x12\n" +
-	"\x03end\x18\x03 \x01(\bH\x00R\x03end\x1ag\n" +
+	"\x03end\x18\x03 \x01(\bH\x00R\x03end\x1a\x81\x01\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\tR\x06parent\x12\x12\n" +
+	"\x06parent\x18\x03 \x01(\tR\x06parent\x12\x18\n" +
+	"\aprivate\x18\x04 \x01(\bR\aprivate\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x1a4\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
