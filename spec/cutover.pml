@@ -11,6 +11,7 @@
  *   REPLICAS     of an attempt: 3, or 2 (X4)
  *   PAIRED       1 for two replicas by the rules P1 to P3, which let the host's NO end a freeze
  *   PEER_FAULT   1 makes the only fault a peer that stops for good, and checks that the freeze ends without it
+ *   UNAIDED      1 stops that peer before any NO, and checks that the freeze ends with no poll and no verdict
  *   FAULTS       restarts of nodes and of daemons (X2), damaged copies and lost nodes (X5); unset, any number
  *   LOSSES       how many of those may cost a disk or part of one
  *   HOST_FAULTS  0 spares the hosts' machines and leases, but not their daemons: memory must then survive
@@ -47,6 +48,9 @@
 #endif
 #ifndef PEER_FAULT
 #define PEER_FAULT 0
+#endif
+#ifndef UNAIDED
+#define UNAIDED 0
 #endif
 #ifndef LOSSES
 #define LOSSES 1
@@ -201,7 +205,7 @@ bit dstRan, acked;
 #define STEP(guard, action) :: d_step { (guard) -> action; TIDY; C1; C3_WRITE; C3_READ; C5_MEMORY }
 #define HERE(guard, action)  STEP(!siteDead && (guard), action)
 /* A site that has only two replicas has only two voters up. */
-#define LEDGER(guard, action) HERE(!(PEER_FAULT && REPLICAS == 2 && dead != 0) && (guard), action)
+#define LEDGER(guard, action) HERE(!UNAIDED && !(PEER_FAULT && REPLICAS == 2 && dead != 0) && (guard), action)
 #define AT(r, guard, action) HERE(!IN(dead, r) && (guard), action)
 
 #define MARK_STALE(a) t[a].stale = t[a].delta;
@@ -299,9 +303,12 @@ inline logOpen(a, r) {
                 t[a].host = DEAD; onward = 1; C2(EPOCH(a) + 1)) \
   VOTER(a, 0) VOTER(a, 1) VOTER(a, 2) PEER(a, 1) PEER(a, 2)
 
+/* M7: the other peer has waited for OPEN in vain too. */
+#define SECONDED(a, r) (t[a].release && IN(PEERS, r) && (((dead | t[a].opened) & PEERS) == 0 || BREAK == 39))
+
 #define VOTER(a, r) \
   /* M7, S1 */ \
-           AT(r, IN(VOTERS, r) && IS_OPEN(a) && !IN(t[a].noAny, r) && (!RESUMED(a, r) || BREAK == 34) && \
+           AT(r, IN(VOTERS, r) && (!UNAIDED || SECONDED(a, r)) && IS_OPEN(a) && !IN(t[a].noAny, r) && (!RESUMED(a, r) || BREAK == 34) && \
                  (!IN(t[a].opened, r) || (BREAK == 18 && IN(t[a].barred, r))), sayNo(a, r)) \
   /* S1 */ AT(r, IS_OPEN(a) && !t[a].has && ((IN(t[a].opened, r) && (!PAIRED || (r == 0 && BREAK == 38))) || RESUMED(a, r)), t[a].has = 1) \
            AT(r, IS_OPEN(a) && !t[a].unsure && PAIRED && IN(t[a].opened, r), t[a].unsure = 1)
@@ -410,7 +417,7 @@ active proctype world() {
        STEP(HOST_FAULTS && srcLease == HELD, srcLease = REVOKED)
        HERE(HOST_FAULTS && dstLease == HELD && (SUM(IS_OPEN) || SUM(OWNS)) && !onward, dstLease = REVOKED)
        STEP(BREAK == 7 && dstLease == EXPIRED, dstLease = HELD)
-       STEP(PEER_FAULT && dead == 0 && SUM(IS_OPEN), dead = B(1))
+       STEP(PEER_FAULT && dead == 0 && SUM(IS_OPEN) && !(UNAIDED && t[0].noAny != 0), dead = B(1))
        STEP(SITE_LOSS && !siteDead, siteDead = 1; dstLease = EXPIRED; booted = 0)
        /* The source's host crashes, or only its daemon. Its report may be lost with it. */
        STEP(!INSIDE && HOST_FAULTS && src != DEAD, src = DEAD; srcAttempt = NONE)

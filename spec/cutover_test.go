@@ -29,6 +29,7 @@ func TestClaimsHold(t *testing.T) {
 		"a pair loses two disks":              "PAIRED=1 BEYOND=1 LOSSES=2 FAULTS=2",
 		"a pair's site is lost":               "PAIRED=1 SITE_LOSS=1 FAULTS=1",
 		"a freeze ends without one peer":      withoutAPeer,
+		"and without the ledger":              "UNAIDED=1 " + withoutAPeer,
 		"a freeze ends without the only peer": "PAIRED=1 " + withoutAPeer,
 		"inside a site":                       "INSIDE=1 FAULTS=2",
 		"inside a site onto two replicas":     "INSIDE=1 REPLICAS=2 FAULTS=2",
@@ -107,6 +108,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a source that has ceded withdraws", "PAIRED=1 FAULTS=1", stale},
 		{"an unlisted host's NO lets the source withdraw", "PAIRED=1 FAULTS=1", stale},
 		{"the OPEN on the disk of a pair's host gives MOVED", "PAIRED=1 FAULTS=1", stale},
+		{"a peer says NO by itself", "UNAIDED=1 " + withoutAPeer, "5"},
 	} {
 		c.flags += fmt.Sprintf(" BREAK=%d", i+1)
 		t.Run(fmt.Sprint(i+1, " ", c.name), c.in(cutover))

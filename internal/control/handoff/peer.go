@@ -30,13 +30,13 @@ type Peer struct {
 	sealed   bool
 	unlisted bool
 	deadline clock.Time // for OPEN, once RELEASE has come
-	asked    bool       // for OPEN, before it had sealed
-	seconded bool       // the other peer has said NO
+	release  *Release   // the latest, until it has been passed on to the other peer
+	seconded bool       // the other peer has waited for OPEN in vain, or there is none
 }
 
 // NewPeer takes up an attempt that was opened while this daemon ran.
 func NewPeer(port ReplicaPort, id ID, source cluster.Node, host cluster.Member, others ...cluster.Member) *Peer {
-	return &Peer{port: port, id: id, source: source, host: host, others: others, deadline: Never}
+	return &Peer{port: port, id: id, source: source, host: host, others: others, deadline: Never, seconded: len(others) == 0}
 }
 
 // NewWitness takes up an attempt that an earlier daemon took part in, as host or as peer. That one
@@ -66,9 +66,10 @@ func (p *Peer) Receive(now clock.Time, from cluster.Member, msg Message) {
 		}
 	case Release:
 		if from.Node != p.source {
-			return // forwarded
+			p.second(from)
+			return
 		}
-		p.deadline = min(p.deadline, now.Add(OpenDeadline))
+		p.release, p.deadline = &msg, min(p.deadline, now.Add(OpenDeadline))
 		switch p.vote {
 		case undecided:
 			p.port.Send(p.host.Node, msg)
@@ -76,15 +77,13 @@ func (p *Peer) Receive(now clock.Time, from cluster.Member, msg Message) {
 			p.sayNo()
 		}
 	case No:
-		p.seconded = p.seconded || slices.Contains(p.others, from)
+		p.second(from)
 	case Open:
 		switch {
 		case from != p.host:
 		case p.vote == undecided && p.sealed:
 			p.vote = opening
 			p.port.LogOpen()
-		case p.vote == undecided:
-			p.asked = true
 		case p.vote == open:
 			p.port.Send(p.host.Node, Opened{p.id})
 		}
@@ -96,6 +95,10 @@ func (p *Peer) Receive(now clock.Time, from cluster.Member, msg Message) {
 			p.port.Send(from.Node, Vote{ID: p.id, Open: p.vote == open, Unlisted: p.unlisted})
 		}
 	}
+}
+
+func (p *Peer) second(from cluster.Member) {
+	p.seconded = p.seconded || slices.Contains(p.others, from)
 }
 
 // Logged says that OPEN is synced here.
@@ -116,11 +119,16 @@ func (p *Peer) Tick(now clock.Time) clock.Time {
 	if now < p.deadline {
 		return p.deadline
 	}
-	if p.asked && !p.seconded {
-		return Never // one NO frees nobody, and if the other peer has failed, only this one's OPEN can end the freeze
+	switch {
+	case p.seconded:
+		p.vote = no
+		p.sayNo()
+	case p.release != nil: // one NO frees nobody, and if the other peer has failed, only this one's OPEN can end the freeze
+		for _, other := range p.others {
+			p.port.Send(other.Node, *p.release)
+		}
+		p.release = nil
 	}
-	p.vote = no
-	p.sayNo()
 	return Never
 }
 

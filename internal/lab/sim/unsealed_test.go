@@ -43,6 +43,23 @@ func TestAPeerThatSealsLateLogsOpenWhenTheOtherHasCrashed(t *testing.T) {
 	}
 }
 
+func TestAPeerLogsALateOpenWhenTheOtherHasCrashed(t *testing.T) {
+	for _, c := range []struct{ host, crashed cluster.Node }{{"b/1", "b/2"}, {"a/2", "a/3"}} {
+		t.Run(string(c.host), func(t *testing.T) {
+			play(t, func(s stage) {
+				s.slowSyncs = 0
+				s.when(handoff.Release{}, func(packet) { s.node(c.crashed).crash() })
+				opens := lose[handoff.Open](s)
+				s.d.move(string(c.host))
+				s.first(opens)
+				s.after(2*handoff.OpenDeadline, opens.stop)
+				s.runsOn(string(c.host), soon)
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
 func TestAPeerThatCannotSealSaysNoWhenTheOtherHas(t *testing.T) {
 	play(t, func(s stage) {
 		s.ails("b/2")
