@@ -63,6 +63,7 @@ type Destination struct {
 	root     page.Hash        // of the disk at the pause
 	unsealed []cluster.Member // the peers that have not confirmed it
 	unopened []cluster.Member // the peers that have not logged OPEN
+	accepted clock.Time       // no PREPARED left sooner
 	frozeAt  clock.Time       // estimated
 	repeat   repeater
 
@@ -72,8 +73,8 @@ type Destination struct {
 }
 
 // NewDestination takes up an attempt that this daemon accepted.
-func NewDestination(port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member, paired bool) *Destination {
-	d := &Destination{port: port, id: id, source: source, replicas: replicas, paired: paired}
+func NewDestination(now clock.Time, port DestinationPort, id ID, source cluster.Node, replicas []cluster.Member, paired bool) *Destination {
+	d := &Destination{port: port, id: id, source: source, replicas: replicas, paired: paired, accepted: now}
 	port.Send(source, Prepared{id, replicas, paired})
 	return d
 }
@@ -118,8 +119,9 @@ func (d *Destination) Receive(now clock.Time, from cluster.Member, msg Message) 
 			d.port.Send(d.source, No{d.id})
 		}
 		if d.phase == ready {
-			// This holds however long RELEASE took, or its sender stood still.
-			d.phase, d.frozeAt = asking, d.repeat.first.Add(-msg.Lead)
+			// Both bounds hold however long RELEASE took, or its sender stood still.
+			// A stall of this node as it sent PREPARED or READY slackens only one of them.
+			d.phase, d.frozeAt = asking, max(d.accepted.Add(msg.Notice), d.repeat.first.Add(-msg.Lead))
 			d.repeat.start(now)
 		}
 	case Opened: // M6

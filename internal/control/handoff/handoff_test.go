@@ -145,7 +145,7 @@ func TestSourceResumesOnlyOnNoFromBothListedPeers(t *testing.T) {
 // sealedDestination has heard from both its peers, and has not yet said READY.
 func sealedDestination(t *testing.T) (*Destination, *port) {
 	p := &port{lease: ms(2000)}
-	d := NewDestination(p, id, source.Node, replicas, false)
+	d := NewDestination(ms(-250), p, id, source.Node, replicas, false) // as long before READY as releasedSource has it
 	require.True(t, d.Verified(0, root))
 	d.Tick(0)
 	d.Receive(0, peer1, Sealed{id})
@@ -179,7 +179,7 @@ func TestReadyWaitsForTheHostsDiskAndASecondOfLease(t *testing.T) {
 
 func TestReadyCountsTheHostsSyncAndTheSlowestPeers(t *testing.T) {
 	p := &port{lease: ms(3000), lagging: true}
-	d := NewDestination(p, id, source.Node, replicas, false)
+	d := NewDestination(0, p, id, source.Node, replicas, false)
 	require.True(t, d.Verified(ms(1000), root))
 	d.Receive(ms(1001), restarted(peer1), Sealed{id})
 	d.Receive(ms(1020), peer1, Sealed{id})
@@ -208,6 +208,22 @@ func TestTheFreezeCountsAStopOfTheSourceAsItSendsRelease(t *testing.T) {
 	d.Receive(ms(700), peer1, Opened{id})
 	d.Logged(ms(700))
 	require.Equal(t, 890*time.Millisecond, ms(700).Sub(p.frozeAt))
+}
+
+func TestAStallOfTheNewHostCountsOnceInTheFreeze(t *testing.T) {
+	_, from := releasedSource(t) // which paused at 100 ms, and to which PREPARED left at 40 and READY at 310
+	for name, decided := range map[string]struct{ prepared, ready int }{"as it sends PREPARED": {40 - 150, 310}, "as it sends READY": {40, 310 - 150}} {
+		p := &port{lease: ms(3000)}
+		d := NewDestination(ms(decided.prepared), p, id, source.Node, replicas, false)
+		require.True(t, d.Verified(ms(150), root))
+		d.Receive(ms(150), peer1, Sealed{id})
+		d.Receive(ms(150), peer2, Sealed{id})
+		d.Tick(ms(decided.ready))
+		d.Receive(ms(390), source, from.release)
+		d.Receive(ms(390), peer1, Opened{id})
+		d.Logged(ms(390))
+		require.Equal(t, ms(100), p.frozeAt, name)
+	}
 }
 
 func TestReadyCountsAGuestsWarmUp(t *testing.T) {
@@ -243,7 +259,7 @@ func TestDestinationRunsOnceOnBothPeersOpen(t *testing.T) {
 func TestReadyWaitsForASecondPeerUnlessItIsAiling(t *testing.T) {
 	for ailing, ready := range map[cluster.Member]bool{{}: false, peer1: false, peer2: true} {
 		p := &port{ailing: ailing, lease: Never}
-		d := NewDestination(p, id, source.Node, replicas, false)
+		d := NewDestination(0, p, id, source.Node, replicas, false)
 		d.Verified(0, root)
 		d.Receive(0, peer1, Sealed{id})
 		d.Tick(0)

@@ -50,6 +50,7 @@ type Source struct {
 	awaited  []cluster.Member // the peers that have not said NO
 	paired   bool
 	deadline clock.Time
+	answered clock.Time // when PREPARED came
 	pausedAt clock.Time
 	trip     time.Duration // the least round trip to the destination
 	lead     time.Duration // of Release
@@ -95,7 +96,7 @@ func (s *Source) Receive(now clock.Time, from cluster.Member, msg Message) {
 	case Prepared:
 		if s.phase == preparing && len(msg.Replicas) > 1 && msg.Replicas[0] == from && from.Node == s.to {
 			s.phase, s.replicas, s.awaited = prepared, msg.Replicas, slices.Clone(msg.Replicas[1:])
-			s.paired, s.deadline = msg.Paired, s.repeat.first.Add(SettleAfter-MaxFreeze)
+			s.paired, s.answered, s.deadline = msg.Paired, now, s.repeat.first.Add(SettleAfter-MaxFreeze)
 			s.port.Prepared(msg.Replicas)
 		}
 	case Decline:
@@ -140,7 +141,7 @@ func (s *Source) Tick(now clock.Time) clock.Time {
 	case s.phase == released:
 		if s.repeat.due(now, quickRepeat) {
 			for _, r := range s.replicas {
-				s.port.Send(r.Node, Release{s.prepare.ID, now.Sub(s.pausedAt), s.lead})
+				s.port.Send(r.Node, Release{s.prepare.ID, now.Sub(s.pausedAt), s.lead, s.pausedAt.Sub(s.answered) + s.trip/2})
 			}
 		}
 		return s.repeat.next

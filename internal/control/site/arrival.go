@@ -244,7 +244,7 @@ func (v *arrival) join(a *ledger.Attempt) party {
 	case a.Index < d.agent.joined || v.ran:
 		return handoff.NewWitness(v, id, source, host, opened, others...)
 	case host == d.agent.cfg.Self:
-		return handoff.NewDestination(v, id, source, a.Replicas, a.Paired)
+		return handoff.NewDestination(d.agent.now(), v, id, source, a.Replicas, a.Paired)
 	}
 	return handoff.NewPeer(v, id, source, host, others...)
 }
@@ -258,7 +258,7 @@ func (v *arrival) settle() {
 	moved := v.ran || d.record.Presence == ledger.Resident && d.record.Epoch == v.epoch
 	switch {
 	case moved && !v.ran:
-		v.report(v.verified)
+		v.report(v.verified, d.agent.now())
 	case !moved && d.machine != nil && d.machine == image.Machine:
 		d.machine.Lease(0)
 		d.machine.SetEpoch(0)
@@ -268,8 +268,8 @@ func (v *arrival) settle() {
 }
 
 // report closes the attempt as MOVED, with the move's figures. Those of a guest that has to get going follow once it has.
-func (v *arrival) report(frozeAt clock.Time) {
-	d, report, resumed := v.d, v.image.Report, v.d.agent.now()
+func (v *arrival) report(frozeAt, resumed clock.Time) {
+	d, report := v.d, v.image.Report
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true}
 	var warmed clock.Time
 	measure := func() {
@@ -319,7 +319,7 @@ func (v *arrival) LogOpen() {
 }
 
 func (v *arrival) Run(frozeAt clock.Time) {
-	v.ran = true
+	v.ran, v.d.resumed = true, 0
 	v.d.reconcile()
-	v.report(frozeAt)
+	v.report(frozeAt, cmp.Or(v.d.resumed, v.d.agent.now()))
 }

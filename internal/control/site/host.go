@@ -18,6 +18,7 @@ type host struct {
 	retiring guest.Control // its desktop has moved away
 	retireBy clock.Time
 	pausedBy clock.Time // about when an earlier daemon paused machine, if one did
+	resumed  clock.Time // when this daemon last resumed it
 	adopted  bool       // an earlier daemon left it a process
 }
 
@@ -145,9 +146,10 @@ func (d *desktop) syncMachine() {
 		d.machine = nil
 	case m.Paused() && !d.frozen():
 		m.Lease(d.agent.lease)
+		d.resumed = d.agent.now() // first, since the guest may take this thread's core
 		m.Resume()
 		if d.pausedBy != 0 {
-			d.stalled(d.agent.now().Sub(d.pausedBy), "its node's daemon restarted during a cutover")
+			d.stalled(d.resumed.Sub(d.pausedBy), "its node's daemon restarted during a cutover")
 			d.pausedBy = 0
 		}
 	}
