@@ -65,7 +65,8 @@ func (s spec) arguments(cpus int) []string {
 	cylinders := min(max(s.Config.DiskBytes/512/heads/sectors, 2), 16383)
 	accelerator := s.Accelerator
 	if accelerator == "tcg" {
-		accelerator += fmt.Sprint(",tb-size=", guest.CodeCache(s.Config.MemoryBytes)/mib)
+		// With a thread for each processor, QEMU can go on running code that another processor has changed.
+		accelerator += fmt.Sprint(",thread=single,tb-size=", guest.CodeCache(s.Config.MemoryBytes)/mib)
 	}
 	arguments := []string{
 		"-S", "-nodefaults", "-no-user-config", "-display", "none", "-nic", "none",

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -197,6 +199,15 @@ func TestAStalledDiskHoldsUpNeitherAPauseNorAResume(t *testing.T) {
 	r.stalled.Store(false)
 	next.run()
 	next.says("checked", 2)
+}
+
+// Each change of the setting has the kernel patch its scheduler, which the other processor keeps running.
+func TestAGuestPatchesCodeThatItsOtherProcessorRuns(t *testing.T) {
+	v := newRig(t, process.TrackAuto).running(`dmesg -n 5; taskset 2 sh -c 'yes | dd bs=1 | dd bs=1 of=/dev/null' & ` +
+		`taskset 1 sh -c 'for i in $(seq 800); do echo $((i % 2)) >/proc/sys/kernel/sched_schedstats || exit; done; echo patched $i times'`)
+	ended := regexp.MustCompile(`patched 800 times|BUG|Oops|rcu|panic`)
+	assert.Eventually(t, func() bool { return ended.Match(v.said()) }, patience, 10*time.Millisecond)
+	require.Equal(t, "patched 800 times", string(ended.Find(v.said())), "%s", v.said())
 }
 
 func TestAGuestRunsOnlyUnderItsLease(t *testing.T) {
