@@ -370,6 +370,7 @@ func (r *Replica) Check() {
 	var err error
 	s := r.Store()
 	r.checking = true
+	r.mark.Mend()
 	s.SetThrifty(r.cfg.Resident())
 	r.cfg.Loop.Go(func() { err = s.Check() }, func() {
 		if r.checking = false; err != nil {

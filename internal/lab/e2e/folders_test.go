@@ -139,6 +139,8 @@ func TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon(t *test
 	}
 	w.eventually(func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(run, "witness")) })
 	move(after, host)
+	marks, _ := filepath.Glob(filepath.Join(run, "marks", "after*"))
+	require.Len(t, marks, 1, "without its mark, it reboots if a peer has a write that its host had yet to store")
 	w.hit(w.KillDaemon, host)()
 	before.await("boot again", func() bool { return len(before.starts) == 2 })
 	after.writes()

@@ -10,6 +10,7 @@ package mark
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -59,6 +60,17 @@ func (m *Mark) Set(words ...uint64) {
 	}
 	if m.words = words; m.write() != nil {
 		_ = errors.Join(m.Close(), m.fs.Remove(m.path))
+	}
+}
+
+// Mend sets the mark again if its file has been removed, which Set does not notice.
+func (m *Mark) Mend() {
+	if m.file == nil {
+		return
+	}
+	if _, err := vfs.ReadFile(m.fs, m.path); errors.Is(err, fs.ErrNotExist) {
+		_ = m.Close() // nothing can read that file
+		m.Set(m.words...)
 	}
 }
 

@@ -37,6 +37,16 @@ func TestAMarkIsWhatWasLastSetOrMissing(t *testing.T) {
 	require.Nil(t, found())
 }
 
+func TestAMarkThatIsRemovedIsMended(t *testing.T) {
+	fs := memfs.New()
+	m, _ := Open(fs, "marks/a", 1)
+	m.Set(7)
+	require.NoError(t, fs.Remove("marks/a"))
+	m.Mend()
+	_, words := Open(fs, "marks/a", 1)
+	require.Equal(t, []uint64{7}, words)
+}
+
 func TestAMarkThatIsCopiedBackSaysSo(t *testing.T) {
 	for name, restore := range map[string]func(path string, old []byte) error{
 		"as a new file": func(path string, old []byte) error { return vfs.WriteFile(vfs.OS, path, old) },
