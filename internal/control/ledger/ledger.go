@@ -227,6 +227,7 @@ func (l *Ledger) advance(changed []string, results []error) {
 		answered, l.queue, l.entry = l.queue[:l.inFlight], l.queue[l.inFlight:], nil
 		l.alarm.In(0)
 	}
+	defer clear(answered) // or the queue's array would keep all that they refer to
 	l.cfg.Changed(changed)
 	for i, p := range answered {
 		switch {
