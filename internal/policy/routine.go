@@ -67,7 +67,8 @@ func (r *Routine) Prospects(now time.Time, scale Scale, onTime time.Duration) []
 	slices.SortFunc(prospects, compareProspects)
 	prospects = slices.DeleteFunc(prospects[:min(len(prospects), mostLearned)], func(p Prospect) bool { return p.Chance < leastChance })
 	if r.Commute.Home != "" {
-		at(r.Commute.Home).Chance, at(r.Commute.Work).Chance = 1, 1
+		at(r.Commute.Home).Chance = 1 // before the next call can move the slice
+		at(r.Commute.Work).Chance = 1
 	}
 	for _, h := range r.Hints {
 		switch age := now.Sub(h.Given); {

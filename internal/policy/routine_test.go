@@ -168,3 +168,9 @@ func TestProspectsAreFewDistinctAndScaleWithTheDay(t *testing.T) {
 		require.LessOrEqual(t, chances, 1+1e-9)
 	})
 }
+
+func TestADesktopThatWasMadeAtWorkIsExpectedHome(t *testing.T) {
+	r := commuting()
+	r.Site = "work"
+	require.InDelta(t, 1, r.Prospects(monday, 1, usual.OnTime)[0].Chance, 0)
+}
