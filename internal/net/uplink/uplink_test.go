@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type mesh struct {
 	t     *testing.T
 	links map[cluster.Node]*Link
+	flows []*Flow
 
 	mu   sync.Mutex
 	dead map[cluster.Node]bool // a site's first node that is not schedules it
@@ -75,21 +76,30 @@ func (m *mesh) kill(node cluster.Node) {
 func (m *mesh) move(from, to cluster.Node, bytes int64) (f *Flow, done func()) {
 	f = m.links[from].Open(to)
 	f.Want(policy.Need{Class: policy.MoveClass, Bytes: bytes}, time.Now())
-	done = sync.OnceFunc(f.Close)
+	m.flows, done = append(m.flows, f), sync.OnceFunc(f.Close)
 	m.t.Cleanup(done)
 	return f, done
 }
 
+// await keeps making the flows forget that they have sent nothing, for which they would soon lose half of their rate.
 func (m *mesh) await(f *Flow, ok func(policy.Status) bool) {
 	m.t.Helper()
-	require.Eventually(m.t, func() bool { return ok(f.Status()) }, time.Minute, time.Millisecond)
+	require.Eventually(m.t, func() bool {
+		for _, f := range m.flows {
+			f.mu.Lock()
+			f.pacer.Restart()
+			f.mu.Unlock()
+		}
+		return ok(f.Status())
+	}, time.Minute, time.Millisecond)
 }
 
 func TestAFlowGetsTheLesserOfItsTwoUplinks(t *testing.T) {
 	m := newMesh(t)
 	for _, ends := range [][2]cluster.Node{{"a/2", "b/2"}, {"b/1", "c/1"}} {
-		f, _ := m.move(ends[0], ends[1], 100*mib)
+		f, done := m.move(ends[0], ends[1], 100*mib)
 		m.await(f, func(s policy.Status) bool { return s.Rate == goodput(50) && s.Ceiling == s.Rate })
+		done()
 	}
 }
 
