@@ -6,8 +6,8 @@
 
 **Cause.** A lease is measured on the node's own clock.
 
-**Status** a limit, in docs/guarantees.md. The node cannot tell that time has passed until it hears from another, and a lease exists so that it need not ask before each instruction. Ending the lease when the date jumps does not help: the date stands still too, and is set only later, by a time server. It would also pause every desktop at each step of the date.
+**Status** open. The node cannot tell that time has passed until it hears from another, and a lease exists so that it need not ask before each instruction. Ending the lease when the date jumps does not help: the date stands still too, and is set only later, by a time server. It would also pause every desktop at each step of the date.
 
 **What was fixed.** The daemon checked a guest's outward bytes against the same clock, so the stale guest could still reach outside servers. It now holds whatever it has read from a guest, and each new connection, until another node has vouched for the lease: see [vouching](../vouching.md).
 
-**Test.** `TestAHostWhoseClockStoodStillRunsAStaleDesktop` shows the limit. `TestNoNodeVouchesForAStaleDesktop` and `TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease` check the fix.
+**Test.** `TestAHostWhoseClockStoodStillRunsNoStaleDesktop` shows what is open. `TestNoNodeVouchesForAStaleDesktop` and `TestNothingGoesOutUntilAnotherNodeHasConfirmedTheLease` check the fix.

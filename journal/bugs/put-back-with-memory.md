@@ -18,7 +18,7 @@ Only the sender judges, by its own clock, so a ping that was merely overtaken do
 
 That costs another 16 bytes in each ping and its answer, and one load for each message. The count also rises when a machine is only saved and resumed, which then reboots its desktops.
 
-**What is left** is a limit in the guarantees: a hypervisor that says nothing, and a third node that has not heard from the node since the snapshot, or has restarted its daemon, or is cut off from it until its clocks have caught up.
+**What is left** is open: a hypervisor that says nothing, and a third node that has not heard from the node since the snapshot, or has restarted its daemon, or is cut off from it until its clocks have caught up.
 Every byte that the two hold is what they would hold had it only been paused since the snapshot, with the write never made, and a failover must go on then.
 
 **Test.** `internal/lab/sim/marks_test.go`, `TestAMachineThatIsLoadedFromASnapshotBeginsANewIncarnation`, and a file laid out as the device's page. A real daemon that was started with its boot clock a minute back, in a time namespace, began again 0.1 s after joining. No hypervisor was tried.

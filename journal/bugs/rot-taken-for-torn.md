@@ -10,8 +10,8 @@
 
 **Cost.** A file system that shows old data in unwritten sectors after a crash, as ext4 can with `data=writeback`, may now have a torn record taken for rot.
 
-**Status** a limit in the guarantees, for rot that turns a sector to zeros or spoils a record's length. A torn write leaves those very zeros, so only a second sync before each acknowledgement could tell them apart, which would double every write's wait.
+**Status** open, for rot that turns a sector to zeros or spoils a record's length. A torn write leaves those very zeros, so only a second sync before each acknowledgement could tell them apart, which would double every write's wait.
 Taking a length that is over the format's limit for damage was tried, and passes the log's and the store's tests. It was not kept. Old data in an unwritten sector, as with `data=writeback`, nearly always reads as such a length, so a power cut there could mark all three replicas as damaged.
 It costs no write by itself. After a power cut the replica is unlisted, so it counts as an old disk, and the write's other copy is read. The ledger takes a census.
 
-**Test.** `TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn` in `internal/storage/record`, and `TestASyncedRecordThatLosesASectorAfterAPowerCutIsTakenForTorn` for the limit.
+**Test.** `TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn` in `internal/storage/record`, and `TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn` for what is open.

@@ -1,6 +1,6 @@
 # An emulated guest that is slow to get going has a freeze of over 500 ms
 
-**Status** a limit, in docs/guarantees.md, and narrowed to cores that become crowded after READY.
+**Status** open, and narrowed to cores that become crowded after READY.
 
 **Found by** a tester, once [the reported freeze](vm-freeze-too-short.md) included that time.
 
@@ -28,4 +28,4 @@ QEMU cannot carry translations over, and the guest cannot be run beforehand to m
 **Cost.** Other desktops on the node yield to the guest for up to a second. A move to a crowded node has more abandoned pauses, and is refused after 20, where it used to arrive with a long freeze.
 
 **Test.** `TestAnArrivingGuestSaysWhenItHasGotGoing` and `TestAWarmUpIsForecastByTheWaitForCores` in guest/qemu, and `TestASourceKeepsAGuestThatWouldBeSlowToGetGoing` in control/handoff.
-For what is left, `TestAVirtualMachineThatIsSlowToGetGoingHasItsLongFreezeReported` in lab/e2e holds the new QEMU with a signal, and shows that the reported freeze counts that time.
+For what is left, `TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort` in lab/e2e holds the new QEMU with a signal, and shows that the reported freeze counts that time.

@@ -27,6 +27,6 @@ Voters still decide between logs that diverge, and a replica is still discounted
 
 **A wrong guess** was that a record has the term in which its disk is written. A restarted daemon raises that to the entry with which it joined. With the record's own term all three replicas were strays, and none was discounted.
 
-**What is left.** The second rule needs the date, and [the guarantees](../../docs/guarantees.md#limits) list the case in which that is wrong. `stray.pml` does not model forgetting.
+**What is left.** The second rule needs the date, and [the known issues](../../README.md#known-issues) list the case in which that is wrong. `stray.pml` does not model forgetting.
 
 **Tests.** `TestAStrayFromBeforeAnUpgradeCostsNoWrite` and `stray_long_test.go`, in the simulation. Each half of the fix was taken out in turn, and they failed.

@@ -23,6 +23,6 @@ Two fixes by epochs alone [gave up](upgrade-surrenders-real-desktop.md) and [era
 | The move that tells them apart is no longer among the last 12, or the stale copy has left and come back. Both ran, under an alarm | Each site sends its own exit with its question, so the answer can say that the other has not been shown stale either. Only then are both stopped, until an operator has deleted one. Stopping at the first answer would have stopped a real desktop whose twin was about to give way. It costs the memory of both |
 | A site is restored from before a desktop left, and was erased elsewhere in version 2. It ran it again, since a twin's erasure looks the same | The review at the upgrade has by then raised a real desktop above any erased twin. So every later review takes an erasure in a later epoch for the desktop's own, and sets the disk aside |
 
-What cannot be fixed is the last case with a backup from version 2 itself: the ledger that starts from it is byte for byte that of a real desktop whose site is upgraded. It is a limit in the guarantees.
+What is open is the last case with a backup from version 2 itself: the ledger that starts from it is byte for byte that of a real desktop whose site is upgraded. It could be stopped for an operator, as `TestADesktopThatAnEarlierReleaseErasedElsewhereWaitsForAnOperator` asks.
 
 **Test.** `twins_test.go` in `internal/control/ledger` and in `internal/lab/sim`.

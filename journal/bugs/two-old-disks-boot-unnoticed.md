@@ -12,8 +12,8 @@ A snapshot of a whole disk keeps all that, but not the time. So the alarm is als
 
 **Cost.** Two machines that restart together raise the alarm even if their disks are sound. So does a power cut while a node is down, and a site whose nodes are switched off minutes apart. One small synced file for each replica.
 
-**Status** a limit in the guarantees, since no fix is possible. A write is acknowledged on two disks, and both have lost it.
+**Status** open: the writes are gone, but another site could be told enough to raise an alarm. A write is acknowledged on two disks, and both have lost it.
 Nor can every such boot be told from a sound one. Let node C stop, let A and B be snapshotted in that moment, write on, cut the power, and restore both. All three disks now hold just what a power cut at that moment would have left.
 So only an alarm after every power cut would cover it, and that would tell an operator nothing. It gives the event `disk.trusted`.
 
-**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`, and `TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored` on real nodes. `TestTwoDisksThatArePutBackWhileTheThirdLagsPassForAPowerCut` plays that history.
+**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`, and `TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored` on real nodes. `TestTwoDisksThatArePutBackWhileTheThirdLagsAreNoticed` plays that history.

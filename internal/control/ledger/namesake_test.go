@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // reusedName erases a desktop in the given version, gives its name to another, and returns the first one's ID.
@@ -41,9 +43,8 @@ func TestANodeThatKnowsOfAnErasureTellsOneThatHasACopyAside(t *testing.T) {
 	require.Empty(t, f.Unburied())
 }
 
-// This is a limit, which docs/guarantees.md argues.
-func TestACopyStaysAsideIfOnlyVersion2SawItsNameUsedAgain(t *testing.T) {
+func TestAnErasedCopyIsNoMereNamesakeIfOnlyVersion2SawItsNameUsedAgain(t *testing.T) {
 	f, erased := reusedName(t, GuardedSince-1)
 	f.Desktop("ann").Buried = nil // as in its snapshots
-	require.Equal(t, Namesake, f.Doubts("a/1", "ann", erased))
+	openbug.Shows(t, "erased-namesake-stays-aside", func(t openbug.T) { require.NotEqual(t, Namesake, f.Doubts("a/1", "ann", erased)) })
 }

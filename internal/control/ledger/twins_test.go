@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // settle has site d say that it owns the desktop in epoch 2.
@@ -58,6 +59,19 @@ func TestATwinFromBeforeAnUpgradeStopsNoRealDesktopLater(t *testing.T) {
 	require.Equal(t, []Twin{{"c", 10, true}}, f.Desktop(twin.Name).Twins)
 	f.do(Delete{Name: twin.Name})
 	require.False(t, f.Desktop(twin.Name).Sighting().Sole)
+}
+
+// The ledger may be from a backup, and the desktop the very one that was erased. Its disk must stay, in case it is not.
+func TestADesktopThatAnEarlierReleaseErasedElsewhereWaitsForAnOperator(t *testing.T) {
+	f, name := newReviewFixture(t)
+	f.Version = GuardedSince - 1
+	f.upgradeAll()
+	erased := Sighting{Name: name, ID: specOf(name).ID, Site: "d", Epoch: 4, Deleted: true}
+	f.hear("d", erased)
+	f.answer("b", "c")
+	f.says(SettleTwin{By: "d", Sighting: erased})
+	require.Equal(t, Resident, f.Desktop(name).Presence)
+	openbug.Shows(t, "twin-outlives-upgrade", func(t openbug.T) { require.True(t, f.Desktop(name).Stopped) })
 }
 
 // The upgrade finds the erasure, and the desktop outranks it for every later review.

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 // Holding the new QEMU once the source has released the guest stands for cores that become crowded too late for its forecast to show it.
-// The long freeze is a limit, which docs/guarantees.md argues.
-func TestAVirtualMachineThatIsSlowToGetGoingHasItsLongFreezeReported(t *testing.T) {
+func TestAVirtualMachineThatIsSlowToGetGoingKeepsItsFreezeShort(t *testing.T) {
 	const slow = handoff.MaxFreeze + 100*time.Millisecond
 	takeTurn(t)
 	g := emptyWorld(t).bootLinux(shaped(1000))
@@ -44,6 +44,6 @@ func TestAVirtualMachineThatIsSlowToGetGoingHasItsLongFreezeReported(t *testing.
 	freeze := move(g.desktop, south).GetFreeze().AsDuration()
 	g.onStep(nil)
 	t.Log("a freeze of", freeze)
-	require.Greater(t, freeze, handoff.MaxFreeze)
+	openbug.Shows(t, "slow-warm-up-long-freeze", func(t openbug.T) { require.LessOrEqual(t, freeze, handoff.MaxFreeze) })
 	g.eventually(func(c *assert.CollectT) { assert.NotEmpty(c, g.show().GetStalls()) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // restoresOfMarks are what may become of a node's run_dir when its data folder is put back.
@@ -189,13 +190,13 @@ func TestAPeerWhoseHypervisorSaysThatItWasPutBackCostsNoWrite(t *testing.T) {
 	})
 }
 
-// This is a limit, which docs/guarantees.md argues.
-func TestAPeerThatIsPutBackWithNoSignSpeaksForTheHostsWrites(t *testing.T) {
+func TestAPeerThatIsPutBackWithNoSignCostsNoWrite(t *testing.T) {
 	err := staged(config{sites: []int{3, 3}, failoverAfter: shortFailover}, func(s stage) {
 		s.goesBackWithMemory(time.Second, false)
 		s.run(3 * s.failoverAfter)
 	})(0, nil)
-	require.ErrorContains(t, err, "C3")
+	breaksOnly(t, err, "C3")
+	openbug.Shows(t, "put-back-with-memory", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestADesktopThatIsPlacedBetweenTwoDaemonsIsNotSaidToHaveGoneBack(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // losesTwoDisks has a/3 miss all writes from some time before a backup, and then restores the other two nodes in a power cut.
@@ -58,11 +59,10 @@ func TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm(t *testing.T) {
 	}
 }
 
-// This is a limit, which docs/guarantees.md argues.
-func TestTwoDisksThatArePutBackWhileTheThirdLagsPassForAPowerCut(t *testing.T) {
+func TestTwoDisksThatArePutBackWhileTheThirdLagsAreNoticed(t *testing.T) {
 	alarmed, err := losesTwoDisks(0, fromSnapshot)
-	require.ErrorContains(t, err, "C3")
-	require.False(t, alarmed)
+	breaksOnly(t, err, "C3")
+	openbug.Shows(t, "two-old-disks-boot-unnoticed", func(t openbug.T) { require.True(t, err == nil || alarmed, "with no alarm: %v", err) })
 }
 
 func TestAPowerCutThatOneNodeOutlastsRaisesNoAlarm(t *testing.T) {

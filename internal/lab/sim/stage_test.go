@@ -57,6 +57,14 @@ func staged(cfg config, script func(stage)) func(seed uint64, trace io.Writer) e
 	}
 }
 
+// breaksOnly keeps any other failure of a script from passing for an open bug.
+func breaksOnly(t *testing.T, err error, claim string) {
+	t.Helper()
+	if err != nil {
+		require.ErrorContains(t, err, claim)
+	}
+}
+
 // Errorf and FailNow let require end a script.
 func (s stage) Errorf(format string, args ...any) { s.failf(format, args...) }
 func (s stage) FailNow()                          { s.failf("an assertion failed") }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/lineage"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 var twoSites = config{sites: []int{3, 3}, failoverAfter: shortFailover, keepStandbys: true}
@@ -22,7 +23,7 @@ func TestAStrayWhoseLineageHasForgottenThePresentCostsNoWrite(t *testing.T) {
 	restartsWithAStray(t, twoSites, 1, func(s stage) map[*node]*memfs.FS { return s.undoesTuesday(2 * forgetful) })
 }
 
-func TestOnlyTheDateTellsAStrayThatHasForgottenThePresent(t *testing.T) {
+func TestAStrayWhoseClockWasAheadCostsNoWrite(t *testing.T) {
 	err := staged(twoSites, func(s stage) {
 		monday := s.backsUp()
 		for range 2 * forgetful {
@@ -41,7 +42,8 @@ func TestOnlyTheDateTellsAStrayThatHasForgottenThePresent(t *testing.T) {
 			}
 		})
 	})(*firstSeed, nil)
-	require.ErrorContains(t, err, "and not the acknowledged")
+	breaksOnly(t, err, "and not the acknowledged")
+	openbug.Shows(t, "stray-older-than-lineage", func(t openbug.T) { require.NoError(t, err) })
 }
 
 // Tuesday has had more elections and more epochs than the present, in fewer entries.

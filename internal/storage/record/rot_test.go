@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // afterPowerCuts returns disks whose log has synced a record just before the power failed. Some have its watermark.
@@ -44,8 +45,7 @@ func TestASyncedRecordThatRotsAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
 	})
 }
 
-// This is a limit, which docs/guarantees.md argues.
-func TestASyncedRecordThatLosesASectorAfterAPowerCutIsTakenForTorn(t *testing.T) {
+func TestASyncedRecordThatLosesASectorAfterAPowerCutIsNotTakenForTorn(t *testing.T) {
 	disks, _ := afterPowerCuts(t, strings.Repeat("head", 1000), "")
 	dropped := 0
 	for _, fs := range disks {
@@ -60,7 +60,7 @@ func TestASyncedRecordThatLosesASectorAfterAPowerCutIsTakenForTorn(t *testing.T)
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 	}
-	require.NotZero(t, dropped)
+	openbug.Shows(t, "rot-taken-for-torn", func(t openbug.T) { require.Zero(t, dropped) })
 }
 
 func TestResumingOnATornTailWaitsForNoSync(t *testing.T) {
