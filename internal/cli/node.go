@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftdesk/driftdesk/internal/base/logqueue"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/node"
@@ -28,7 +29,9 @@ A node that has been removed or declared lost exits with 3, and need not be star
 			if err != nil {
 				return err
 			}
-			err = node.Run(cmd.Context(), cfg, cfg.Logger(cmd.ErrOrStderr()), nil)
+			log, flush := logqueue.Start(cmd.ErrOrStderr(), cfg.Logger)
+			defer flush()
+			err = node.Run(cmd.Context(), cfg, log, nil)
 			if errors.Is(err, site.ErrRemoved) || errors.Is(err, site.ErrLost) {
 				return exitError{exitRefused, err}
 			}
