@@ -156,6 +156,9 @@ func (a *Authority) Issue(node cluster.Node) (*Identity, error) {
 
 func sign(template *x509.Certificate, now time.Time, lifetime time.Duration, public crypto.PublicKey, parent *x509.Certificate, signer crypto.Signer) (*x509.Certificate, error) {
 	template.NotBefore, template.NotAfter = now.Add(-backdate), now.Add(lifetime)
+	if parent.NotBefore.Before(template.NotBefore) { // so that no wrong clock makes one that is not valid yet
+		template.NotBefore = parent.NotBefore
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, parent, public, signer)
 	if err != nil {
 		return nil, fmt.Errorf("sign the certificate of %s: %w", template.Subject.CommonName, err)

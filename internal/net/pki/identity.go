@@ -61,7 +61,7 @@ func (id *Identity) Renew(certificate []byte) error {
 	if err := id.check(cert); err != nil {
 		return err
 	}
-	if old := id.cert.Load(); old != nil && (nodeOf(cert) != nodeOf(old) || cert.NotAfter.Before(old.NotAfter)) {
+	if old := id.cert.Load(); old != nil && (nodeOf(cert) != nodeOf(old) || cert.NotAfter.Before(old.NotAfter) && !id.Postdated()) {
 		return errors.New("the new certificate has another name, or expires before the old one")
 	}
 	if err := vfs.WriteFile(vfs.OS, filepath.Join(id.dir, nodeCertFile), encodeCertificate(cert)); err != nil {
@@ -76,6 +76,9 @@ func (id *Identity) Node() cluster.Node { return nodeOf(id.cert.Load()) }
 
 // Expires returns when clients will stop accepting the node, unless its certificate is renewed.
 func (id *Identity) Expires() time.Time { return id.cert.Load().NotAfter }
+
+// Postdated reports whether the certificate lasts longer than any may, as one does whose signer's clock was ahead.
+func (id *Identity) Postdated() bool { return time.Until(id.Expires()) > NodeLifetime+backdate }
 
 // Trust returns the public half of the authority that issued the identity.
 func (id *Identity) Trust() *Trust { return id.trust }

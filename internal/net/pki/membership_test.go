@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/x509"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -45,6 +46,20 @@ func TestAJoinerKnowsItsClusterFromTheToken(t *testing.T) {
 	require.Equal(t, authority.Trust(), trust)
 	_, err = Invitation{Cluster: foreign.Trust().Fingerprint(), Address: address}.FetchTrust(t.Context())
 	require.ErrorIs(t, err, ErrOtherCluster)
+}
+
+func TestACertificateFromAClockThatWasAheadIsGoodAtOnceAndIsReplaced(t *testing.T) {
+	authority, _ := newCluster(t)
+	id, err := LoadIdentity(installed(t, authority, time.Now().Add(NodeLifetime/3)))
+	require.NoError(t, err)
+	_, err = id.cert.Load().Verify(x509.VerifyOptions{Roots: id.trust.pool(), DNSName: serverName})
+	require.NoError(t, err)
+
+	require.True(t, id.Postdated())
+	right, err := authority.Certify("a/1", id.TLSKey(), time.Now())
+	require.NoError(t, err)
+	require.NoError(t, id.Renew(right))
+	require.False(t, id.Postdated())
 }
 
 func TestAnExpiredCertificateLoadsAndIsRenewed(t *testing.T) {

@@ -108,7 +108,7 @@ func (k *Keeper) tend(ctx context.Context) {
 		if err != nil {
 			k.cfg.Log.Error("changes to the roster would not outlive this daemon", "error", err)
 		}
-		if now, holders := time.Now(), len(k.View().holders); k.certificateAge() >= renewAfter && (now.After(retry) || holders > asked) {
+		if now, holders := time.Now(), len(k.View().holders); k.renewalDue() && (now.After(retry) || holders > asked) {
 			retry, asked = now.Add(renewRetry), holders
 			k.renew(ctx)
 		}

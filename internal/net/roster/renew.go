@@ -34,6 +34,10 @@ func (k *Keeper) certificateAge() time.Duration {
 	return pki.NodeLifetime - time.Until(k.cfg.Identity.Expires())
 }
 
+func (k *Keeper) renewalDue() bool {
+	return k.certificateAge() >= renewAfter || k.cfg.Identity.Postdated()
+}
+
 func (k *Keeper) renew(ctx context.Context) {
 	errs := []error{errors.New("no signer has renewed it")}
 	for _, signer := range k.View().Signers() {
