@@ -41,6 +41,8 @@ type Boots struct {
 	draw            func() float64 // from 0 to 1
 	turn            *semaphore.Weighted
 	young, restarts *Places
+
+	calmAt time.Time // when a boot last found the node calm; the turn guards it
 }
 
 // NewBoots returns the boots of desktops that write through the window.
@@ -53,6 +55,7 @@ func NewBoots(w *Window) *Boots {
 
 // Admit waits until a process may be made. The caller calls started once the desktop runs in it, or will not.
 func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
+	asked := time.Now()
 	if err := b.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -63,7 +66,7 @@ func (b *Boots) Admit(ctx context.Context) (started func(), _ error) {
 	}
 	shown()
 	b.gate.Wait(ctx)
-	b.awaitCalm(ctx)
+	b.awaitCalm(ctx, asked)
 	if shown, err = b.young.Take(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -85,21 +88,24 @@ type lag struct {
 //
 // Quick bursts must end too: nodes that share a disk would each add a desktop before any could feel the others'. After slow ones
 // even one desktop a node was too many, so the node sits out. It draws for how long, or all would come back at once.
-func (b *Boots) awaitCalm(ctx context.Context) {
+//
+// A boot's time in the queue counts towards its limit, unless those before it did find calm. So a crowd waits out an endless writer only once.
+func (b *Boots) awaitCalm(ctx context.Context, asked time.Time) {
 	longest, part := slowBurst, b.draw()
-	for began := time.Now(); ; {
+	for {
 		used, earned := b.window.rest()
 		rest := time.Duration(part * float64(earned))
-		if time.Since(began) >= min(calmWaits*longest, calmWithin)+rest {
-			return
-		}
 		calm := time.Since(used) >= burstsApart+rest
 		for _, l := range []lag{b.window.lag(), b.syncs.lag()} {
 			if l.lasts || time.Since(l.ended) < calmFor {
 				calm, longest = false, max(longest, l.length)
 			}
 		}
-		if calm || clock.Sleep(ctx, slowBurst) != nil {
+		if calm {
+			b.calmAt = time.Now()
+		}
+		overdue := min(time.Since(asked), time.Since(b.calmAt)) >= min(calmWaits*longest, calmWithin)+rest
+		if calm || overdue || clock.Sleep(ctx, slowBurst) != nil {
 			return
 		}
 	}
