@@ -1,6 +1,9 @@
 package vfs
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"sync/atomic"
+)
 
 // Syncs have the most room, since a file system with a journal serves many with one flush.
 const (
@@ -16,7 +19,7 @@ const (
 // Bounded: what must not wait behind other work, such as the ledger, uses another, or none.
 func Bounded(fs FS) FS {
 	bound := func(all int) *Bound { return NewBound(all, all/folderPart) }
-	return &boundedFS{fs, bound(maxSyncs), bound(maxReads), bound(maxWrites)}
+	return &boundedFS{fs, bound(maxSyncs), NewReadBound(maxReads, maxReads/folderPart), bound(maxWrites)}
 }
 
 type boundedFS struct {
@@ -34,7 +37,7 @@ func (b *boundedFS) open(bound *Bound, open func(string) (File, error), path str
 	if err != nil {
 		return nil, err
 	}
-	return &boundedFile{f, b, dir}, nil
+	return &boundedFile{file: f, fs: b, dir: dir}, nil
 }
 
 func (b *boundedFS) Remove(path string) error {
@@ -73,9 +76,10 @@ func (b *boundedFS) SyncDir(dir string) error {
 }
 
 type boundedFile struct {
-	file File
-	fs   *boundedFS
-	dir  string
+	file    File
+	fs      *boundedFS
+	dir     string
+	changed atomic.Bool
 }
 
 func (f *boundedFile) ReadAt(p []byte, off int64) (int, error) {
@@ -100,17 +104,23 @@ func (f *boundedFile) Identity() (Identity, error) {
 
 func (f *boundedFile) WriteAt(p []byte, off int64) (int, error) {
 	defer f.fs.writes.Enter(f.dir)()
+	f.changed.Store(true)
 	return f.file.WriteAt(p, off)
 }
 
 func (f *boundedFile) Truncate(size int64) error {
 	defer f.fs.writes.Enter(f.dir)()
+	f.changed.Store(true)
 	return f.file.Truncate(size)
 }
 
-// Close counts as a write, since it frees the blocks of a file that has been removed.
+// Close counts as a write, unless the file was only read.
 func (f *boundedFile) Close() error {
-	defer f.fs.writes.Enter(f.dir)()
+	bound := f.fs.reads
+	if f.changed.Load() {
+		bound = f.fs.writes
+	}
+	defer bound.Enter(f.dir)()
 	return f.file.Close()
 }
 

@@ -67,7 +67,7 @@ func (e Entry) hasHash(block []byte) bool { return page.Sum(block) == e.Hash }
 func (e Entry) hasCRC(block []byte) bool  { return record.Checksum(block) == e.crc }
 
 // reads are those of all layers, which may be on other disks than the replicas, and than each other.
-var reads = vfs.NewBound(64, 16)
+var reads = vfs.NewReadBound(64, 16)
 
 func (f *File) readSlots(first int, dst []byte, good func(Entry, []byte) bool) error {
 	leave := reads.Enter(f.file.Name())
