@@ -5,14 +5,10 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
-	"github.com/driftdesk/driftdesk/internal/api/client"
-	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -44,29 +40,62 @@ func (s *server) ImportImage(ctx context.Context, stream *upload) (*apiv1.Import
 	if err := s.checkNewImage(ctx, name); err != nil {
 		return nil, err
 	}
+	if node := s.relief(); node != "" {
+		return s.passUpload(ctx, node, stream)
+	}
 	stack := ledger.Image{Size: int64(page.Count(int64(size))) * page.Size}
-	parent, err := s.parent(ctx, header.GetParent(), stack.Size)
-	if err != nil {
+	if err := s.read(func(state *ledger.State) { stack.Private = header.GetPrivate() && state.Version >= ledger.Version5 }); err != nil {
 		return nil, err
 	}
-	defer s.Depot.Hold(parent...)()
-	importer, err := s.Depot.Import(stack.Size, parent)
-	if err != nil {
+	defer s.uploading(name)()
+	disk := s.newErrands()
+	defer disk.end()
+	layers, err := s.store(ctx, disk, stream, stack)
+	if stack.Layers = layers; err != nil {
 		return nil, err
 	}
-	defer importer.Abort()
-	if err := receive(stream, importer, uint64(stack.Size)); err != nil {
-		return nil, err
-	}
-	if stack.Layers, err = importer.Commit(); err != nil {
-		return nil, fmt.Errorf("store the layer on %s: %w", s.self, err)
-	}
-	defer s.Depot.Hold(stack.Layers...)()
 	if err := s.spread(ctx, &apiv1.StackImageRequest{Name: name, Layers: texts(stack.Layers), Seen: header.GetSeen()}); err != nil {
 		return nil, err
 	}
 	err = s.set(ctx, header, ledger.NameImage{Name: name, Image: stack}, name)
 	return &apiv1.ImportImageResponse{Image: describeImage(name, s.self.Site(), stack)}, err
+}
+
+// store makes a layer of an upload whose header has just been read, and returns its image's layers. They are held until the errands end.
+func (s *server) store(ctx context.Context, disk *errands, stream *upload, stack ledger.Image) ([]page.Hash, error) {
+	header := stream.Msg().GetHeader()
+	var importer *image.Importer
+	if err := disk.do(func() error {
+		parent, err := s.parent(ctx, header.GetParent(), stack.Size)
+		if err != nil {
+			return err
+		}
+		disk.finally(s.Depot.Hold(parent...))
+		if importer, err = s.Depot.Import(stack.Size, parent); err == nil {
+			disk.finally(importer.Abort)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if err := receive(stream, uint64(stack.Size), func(offset int64, data []byte) error {
+		return disk.do(func() error { return importer.Write(offset, data) })
+	}); err != nil {
+		return nil, err
+	}
+	var layers []page.Hash
+	if err := disk.do(func() (err error) {
+		layers, err = importer.CommitIf(func(layer page.Hash) error {
+			if disk.finally(s.Depot.Hold(layer)); !stack.Private {
+				return nil
+			}
+			return passing(s.Site.Apply(ctx, ledger.BeginUpload{Name: header.GetName(), Layer: layer}))
+		})
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("store the layer on %s: %w", s.self, err)
+	}
+	return layers, nil
 }
 
 // parent fetches the layers of the image, if any, that one of the given size is to be stacked on.
@@ -91,7 +120,7 @@ func (s *server) parent(ctx context.Context, name string, size int64) ([]page.Ha
 }
 
 // receive writes the extents up to the end marker. It checks them itself, to tell the caller's faults from the disk's.
-func receive(stream *upload, importer *image.Importer, size uint64) error {
+func receive(stream *upload, size uint64, write func(offset int64, data []byte) error) error {
 	var next uint64
 	for stream.Receive() {
 		if stream.Msg().GetEnd() {
@@ -107,38 +136,10 @@ func receive(stream *upload, importer *image.Importer, size uint64) error {
 		case offset < next || offset > size || length > size-offset:
 			return invalid("an extent of %d bytes at offset %d is not between the one before, which ended at %d, and the image's end at %d", length, offset, next, size)
 		}
-		if err := importer.Write(int64(offset), extent.GetData()); err != nil {
+		if err := write(int64(offset), extent.GetData()); err != nil {
 			return fmt.Errorf("store the layer: %w", err)
 		}
 		next = offset + length
 	}
 	return cmp.Or(stream.Err(), invalid("the import stopped before its end"))
-}
-
-// spread has the site's other nodes that are up fetch an image's layers. It fails if none of them has.
-func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
-	nodes := slices.Clone(s.Roster.Nodes(s.self.Site()))
-	err := s.read(func(state *ledger.State) {
-		nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return n == s.self || state.Nodes[n].Health != ledger.Up })
-	})
-	if err != nil {
-		return err
-	}
-	if len(nodes) == 0 {
-		return fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.self.Site(), ledger.ErrDegraded)
-	}
-	errs := make([]error, len(nodes))
-	var fetching sync.WaitGroup
-	for i, node := range nodes {
-		fetching.Go(func() {
-			if _, errs[i] = atNode(ctx, s, node, peer.StackImage, q, fetchHeader); errs[i] != nil {
-				s.Log.Warn("a node did not fetch an imported image", "image", q.GetName(), "node", node, "error", errs[i])
-			}
-		})
-	}
-	fetching.Wait()
-	if !slices.Contains(errs, nil) {
-		return errorf(connect.CodeOf(errs[0]), "image %s was not named, because no second node took a copy: %s", q.GetName(), client.Message(errs[0]))
-	}
-	return nil
 }

@@ -111,6 +111,7 @@ type server struct {
 	recovering sync.Mutex // held by the call that is surveying the site
 	readings   memo[reading, recovery.Risks]
 	accepted   memo[uint64, *acceptance] // by the count in their revisions
+	uploads    []string                  // the names of the imports under way; used on the loop
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
@@ -118,6 +119,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial)}
 	defer s.peers.Close()
 	s.recordNotes()
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	chores.Go(func() { s.endUploads(serving) })
 	keys := s.newKeying(ctx)
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(),

@@ -107,7 +107,7 @@ A disk that a PC boots gets a virtual machine. Any other gets a stand-in, which 
 		if api, _, err = api.At(ctx, *site); err != nil {
 			return err
 		}
-		imported, err := api.Import(ctx, q.GetImage(), *parent, source)
+		imported, err := api.ImportPrivate(ctx, q.GetImage(), *parent, source)
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,16 @@ type Source interface {
 // Import stores source as a layer on top of the parent image, if any, and names the result
 // at the site of the node that takes the call. Use At to choose that site.
 func (c *Client) Import(ctx context.Context, name, parent string, source Source) (*apiv1.Image, error) {
-	header := &apiv1.ImportImageRequest_Header{Name: name, Parent: parent, SizeBytes: uint64(source.Size())}
+	return c.importAs(ctx, &apiv1.ImportImageRequest_Header{Name: name, Parent: parent}, source)
+}
+
+// ImportPrivate is Import for one user's disk, which the site erases unless a desktop takes it.
+func (c *Client) ImportPrivate(ctx context.Context, name, parent string, source Source) (*apiv1.Image, error) {
+	return c.importAs(ctx, &apiv1.ImportImageRequest_Header{Name: name, Parent: parent, Private: true}, source)
+}
+
+func (c *Client) importAs(ctx context.Context, header *apiv1.ImportImageRequest_Header, source Source) (*apiv1.Image, error) {
+	header.SizeBytes = uint64(source.Size())
 	if err := Bind(ctx, c, header); err != nil {
 		return nil, err
 	}

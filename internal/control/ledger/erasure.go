@@ -148,7 +148,8 @@ func (t *txn) track(old, d *Desktop) {
 func (t *txn) end(old, d *Desktop, held []cluster.Node) {
 	var layer page.Hash
 	if spec := old.Spec; spec.Private && len(spec.Layers) > 0 {
-		layer = spec.Layers[len(spec.Layers)-1]
+		layer = top(spec.Layers)
+		t.dropUpload(spec.Image, layer)
 		for node, n := range t.Nodes { // an import goes to them all
 			if n.Health != Lost {
 				held = append(held, node)

@@ -36,8 +36,11 @@ func (c ForgetImage) apply(t *txn) error {
 	image := t.Images[c.Name]
 	if t.withdraw(c.Name); !c.Erase {
 		t.release(image)
+		if i := slices.IndexFunc(t.Uploads, BeginUpload{c.Name, top(image.Layers)}.is); i >= 0 {
+			_ = EndUpload{t.Uploads[i]}.apply(t) // or else its node does, once the claim is settled
+		}
 	} else if layer := top(image.Layers); len(image.Layers) > 0 && t.Version >= GuardedSince {
-		t.Uploads = slices.DeleteFunc(slices.Clone(t.Uploads), BeginUpload{c.Name, layer}.is)
+		t.dropUpload(c.Name, layer)
 		t.eraseLayer(c.Name, "0", layer)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -42,7 +43,7 @@ func (c Create) apply(t *txn) error {
 	if claimed {
 		return nil
 	}
-	if err := t.Receives(WholeSite); err != nil {
+	if err := cmp.Or(t.Receives(WholeSite), t.errIfErased(c.Spec)); err != nil {
 		return err
 	}
 	trial := &Desktop{Spec: c.Spec, Run: Run{Overhead: t.overhead(c.Spec)}}

@@ -29,8 +29,13 @@ func (BeginUpload) needs() int { return Version5 }
 func (c BeginUpload) is(u Upload) bool { return u.Name == c.Name && u.Layer == c.Layer }
 
 func (c BeginUpload) apply(t *txn) error {
-	t.Uploads = append(slices.DeleteFunc(slices.Clone(t.Uploads), c.is), Upload{c.Name, c.Layer, t.by.Node, t.daemon, t.Index})
+	t.dropUpload(c.Name, c.Layer)
+	t.Uploads = append(t.Uploads, Upload{c.Name, c.Layer, t.by.Node, t.daemon, t.Index})
 	return nil
+}
+
+func (t *txn) dropUpload(name string, layer page.Hash) {
+	t.Uploads = slices.DeleteFunc(slices.Clone(t.Uploads), BeginUpload{name, layer}.is)
 }
 
 // EndUpload takes an upload's name away, and erases its layer unless a desktop has taken that.
@@ -70,4 +75,14 @@ func (s *State) Claimed(u Upload) bool {
 // Deserted reports whether the daemon that took the upload has ended, or has been given up.
 func (s *State) Deserted(u Upload) bool {
 	return s.Nodes[u.Node].Daemon != u.Daemon || s.Nodes[u.Node].Health >= Sick
+}
+
+// errIfErased refuses a desktop whose disk was erased while the order to create it was on its way.
+func (s *State) errIfErased(spec Spec) error {
+	layer := top(spec.Layers)
+	withdrawn := func(w Withdrawal) bool { return w.Name == spec.Image && w.Image.Private }
+	if slices.ContainsFunc(s.Withdrawals, withdrawn) && slices.Contains(s.ErasedLayers, layer) && !s.Needed()[layer] {
+		return fmt.Errorf("the import of %s was %w: its disk has been erased", spec.Image, ErrStale)
+	}
+	return nil
 }

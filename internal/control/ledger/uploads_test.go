@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,20 @@ func TestAnImageThatLosesItsNameIsNotTakenForAnErasedDisk(t *testing.T) {
 		f.do(unname)
 		require.Empty(t, f.ErasedLayers)
 	}
+}
+
+func TestALateOrderCreatesNoDesktopOnAnErasedUpload(t *testing.T) {
+	f, _, name := uploading(t)
+	f.do(name)
+	f.do(ForgetImage{Name: "import"})
+	require.Len(t, f.Erasures, 1)
+	require.ErrorContains(t, f.try(Create{Name: "ann", Spec: uploaded}), "its disk has been erased")
+}
+
+func TestAnUploadDoesNotOutliveItsDesktop(t *testing.T) {
+	f, _, name := uploading(t)
+	for _, c := range []Command{name, Create{Name: "ann", Spec: uploaded}, Grant{Name: "ann", ID: uploaded.ID, Epoch: 1}, Trash{Name: "ann", For: time.Hour}, Erase{Name: "ann"}} {
+		f.do(c)
+	}
+	require.Empty(t, f.Needed())
 }

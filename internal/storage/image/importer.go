@@ -181,6 +181,11 @@ func (m *Importer) zeroUpTo(end page.Number) error {
 // Commit makes the layer durable, and returns the parent's layers followed by the
 // new one. It replaces any copy that the node had. The import ends, even on error.
 func (m *Importer) Commit() ([]page.Hash, error) {
+	return m.CommitIf(func(page.Hash) error { return nil })
+}
+
+// CommitIf is Commit, but first passes the new layer's name to admit, and keeps nothing if that fails.
+func (m *Importer) CommitIf(admit func(page.Hash) error) ([]page.Hash, error) {
 	if m.file == nil {
 		return nil, errImportOver
 	}
@@ -199,6 +204,9 @@ func (m *Importer) Commit() ([]page.Hash, error) {
 		return nil, err
 	}
 	defer m.library.Hold(name)()
+	if err := admit(name); err != nil {
+		return nil, err
+	}
 	if err := m.library.publish(m.file, name); err != nil {
 		return nil, err
 	}

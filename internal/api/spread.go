@@ -1,0 +1,107 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+const (
+	// spreadGrace is how long an import that has its second copy waits for the site's other sound nodes. Any that is left copies the layer by itself.
+	spreadGrace = 5 * time.Second
+
+	// slowDiskPatience is how long an import waits for nodes that it cannot do without, once their disks are known to be slow or to hang.
+	slowDiskPatience = 30 * time.Second
+
+	lookAtDisksEvery = 250 * time.Millisecond
+)
+
+// neighbours returns the site's other nodes that are up.
+func (s *server) neighbours() []cluster.Node {
+	return slices.DeleteFunc(s.upNodes(), func(n cluster.Node) bool { return n == s.self })
+}
+
+// quick returns those of the nodes whose disks are not known to be slow.
+func (s *server) quick(nodes ...cluster.Node) []cluster.Node {
+	s.Site.Read(func(state *ledger.State) { nodes = slices.DeleteFunc(slices.Clone(nodes), state.SlowToStore) })
+	return nodes
+}
+
+// relief returns the node that should take uploads in this one's place, if any.
+func (s *server) relief() cluster.Node {
+	if len(s.quick(s.self)) > 0 {
+		return ""
+	}
+	return cmp.Or(s.quick(s.neighbours()...)...)
+}
+
+// passUpload has another node take an import.
+func (s *server) passUpload(ctx context.Context, node cluster.Node, stream *upload) (answer *apiv1.ImportImageResponse, err error) {
+	err = s.pass(ctx, node, func(ctx context.Context, p peer) error {
+		onward, err := p.ImportImage(ctx)
+		if err != nil {
+			return err
+		}
+		for err = onward.Send(stream.Msg()); err == nil && !stream.Msg().GetEnd() && stream.Receive(); {
+			err = onward.Send(stream.Msg())
+		}
+		var refusal error
+		if answer, refusal = onward.CloseAndReceive(); errors.Is(err, io.EOF) { // it has answered early
+			return refusal
+		}
+		return cmp.Or(stream.Err(), err, refusal)
+	})
+	return answer, err
+}
+
+// spread has the site's other nodes that are up fetch an image's layers. It fails unless one of them has.
+func (s *server) spread(ctx context.Context, q *apiv1.StackImageRequest) error {
+	left := s.neighbours()
+	if len(left) == 0 {
+		return cmp.Or(s.current(), fmt.Errorf("image %s needs a second copy, and site %s %w", q.GetName(), s.self.Site(), ledger.ErrDegraded))
+	}
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan result[cluster.Node], len(left))
+	for _, node := range left {
+		fetching.Go(func() {
+			_, err := atNode(ctx, s, node, peer.StackImage, q, fetchHeader)
+			ended <- result[cluster.Node]{node, err}
+		})
+	}
+	var copied time.Time
+	var failure error
+	for hopeful := time.Now(); len(left) > 0 && time.Since(hopeful) < slowDiskPatience; {
+		select {
+		case r := <-ended:
+			left = slices.DeleteFunc(left, func(n cluster.Node) bool { return n == r.value })
+			if failure = cmp.Or(failure, r.err); r.err != nil {
+				s.Log.Warn("a node did not fetch an imported image", "image", q.GetName(), "node", r.value, "error", r.err)
+			} else if copied.IsZero() {
+				copied = time.Now()
+			}
+		case <-time.After(lookAtDisksEvery):
+		}
+		if sound := len(s.quick(left...)) > 0; !copied.IsZero() && (!sound || time.Since(copied) > spreadGrace) {
+			return nil
+		} else if sound {
+			hopeful = time.Now()
+		}
+	}
+	failure = cmp.Or(failure, unavailable("the disks of %s are slow", enumerate(left)))
+	return errorf(connect.CodeOf(failure), "image %s was not named, because no second node took a copy: %s", q.GetName(), client.Message(failure))
+}
