@@ -168,7 +168,6 @@ func (n *node) run(ctx context.Context) error {
 		qemu.Command: qemu.NewDriver(qemu.Options{
 			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket,
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
-			BesideOlder: func(ctx context.Context) bool { return n.mail.transport.AnyOlder(ctx) },
 		}),
 	}
 	opened := make(chan struct{})

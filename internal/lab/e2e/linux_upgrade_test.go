@@ -11,7 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/lab/smallguest"
 )
 
-func TestAVirtualMachineGainsNewDevicesOnlyByBootingAfterAnUpgrade(t *testing.T) {
+func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
 	g := w.createLinux()
 	hasTablet := func(shell *smallguest.Shell) bool {
@@ -26,14 +26,13 @@ func TestAVirtualMachineGainsNewDevicesOnlyByBootingAfterAnUpgrade(t *testing.T)
 	}
 	shell := g.login()
 	viewer := newVNC(g.user.connect(g.name, "--follow=false", "--service", "vnc").open())
-	viewer.send([]byte{2, 0, 0, 1}, int32(-258)) // it takes keys' positions, and would fail at their offer
 	install()
 	for _, node := range w.Nodes(south) {
 		w.restart(node)
 	}
 	for _, to := range []string{"south", "west", "south"} {
 		move(g.desktop, to)
-		require.False(t, hasTablet(shell))
+		require.True(t, hasTablet(shell))
 		viewer.press('x')
 		_, err := viewer.frame()
 		require.NoError(t, err)
@@ -41,7 +40,7 @@ func TestAVirtualMachineGainsNewDevicesOnlyByBootingAfterAnUpgrade(t *testing.T)
 
 	shell = reboot()
 	move(g.desktop, north)
-	require.False(t, hasTablet(shell))
+	require.True(t, hasTablet(shell))
 
 	for _, node := range append(w.Nodes(north), w.Nodes(west)...) {
 		w.restart(node)

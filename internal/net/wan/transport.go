@@ -80,7 +80,6 @@ type Transport struct {
 	stall     time.Duration        // see stallAfter
 	began     time.Time
 	warnings  rate.Sometimes
-	silent    silentNodes
 
 	ctx     context.Context // ends when Run stops
 	cancel  context.CancelFunc
