@@ -190,9 +190,19 @@ func TestANodeGoesBackToTheLastReleaseUntilItsSiteIsUpgraded(t *testing.T) {
 	}
 }
 
-// The two cannot run side by side. The old release's admins have no keys yet.
-func TestAClusterOfTheReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
-	w, install := onOldBinary(t, releaseBinary(t, "testdata/release/cf2d4c0.tar.gz"))
+// The two cannot run side by side.
+func TestAClusterOfAReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
+	t.Run("bd0bd81", func(t *testing.T) { upgradeAllAtOnce(t, "bd0bd81") })
+	t.Run("cf2d4c0", func(t *testing.T) { // whose admins have no keys yet
+		w := upgradeAllAtOnce(t, "cf2d4c0")
+		w.eventually(func(c *assert.CollectT) {
+			assert.Contains(c, w.must("events", "--action", "operator.keyed", "--client", filepath.Join(w.dir, earlierAdmin)), "can now sign")
+		})
+	})
+}
+
+func upgradeAllAtOnce(t *testing.T, release string) *world {
+	w, install := onOldBinary(t, releaseBinary(t, "testdata/release/"+release+".tar.gz"))
 	disk := w.idle("bob").open(baseImage(baseKey))
 	disk.scribble()
 	ada := filepath.Join(w.dir, earlierAdmin)
@@ -203,13 +213,11 @@ func TestAClusterOfTheReleaseBeforeTheLastIsUpgradedAllAtOnce(t *testing.T) {
 
 	w.upgraded()
 	w.eventually(func(c *assert.CollectT) {
-		assert.Contains(c, w.must("events", "--action", "operator.keyed", "--client", ada), "can now sign")
-	})
-	w.eventually(func(c *assert.CollectT) {
 		assert.Equal(c, apiv1.DesktopState_DESKTOP_STATE_RUNNING, disk.show().GetState())
 	})
 	move(disk.desktop, south)
 	disk.open(disk.want).compare()
+	return w
 }
 
 // upgraded waits until every site is in the present version.
