@@ -41,6 +41,9 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		Name: d.Name, Args: d.Spec.Args, MemoryBytes: cmp.Or(int64(min(q.GetMemoryBytes(), math.MaxInt64)), d.Spec.MemoryBytes),
 		DiskBytes: cmp.Or(int64(page.Count(int64(q.GetDiskBytes())))*page.Size, d.Spec.DiskBytes),
 	}
+	if d.Spec.Guest == qemu.Command {
+		set.MemoryBytes = qemu.RoundMemory(set.MemoryBytes)
+	}
 	if q.GetCpus() != 0 {
 		settings, err := qemu.ParseSettings(set.Args)
 		if err != nil || d.Spec.Guest != qemu.Command {

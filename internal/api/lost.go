@@ -46,6 +46,11 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 		return nil, err
 	}
 	order, p := "declare-lost "+q.GetTarget(), &recovery.Plan{Consequences: answer.GetConsequences(), Risks: recovery.RisksOf(answer.GetRisks())}
+	var known recovery.Sightings
+	if node == "" {
+		known = s.sightingsAt(ctx, []cluster.Site{site}, nil)
+		p.GiveUp(known.Lost())
+	}
 	if !q.GetConfirm() {
 		s.shown(ctx, order, p)
 	} else if err = s.errIfUnread(ctx, order, p, q.GetAcceptedRisks()); err == nil {
@@ -56,12 +61,13 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	if err != nil || node != "" {
 		return answer, err
 	}
-	known := s.sightingsAt(ctx, []cluster.Site{site}, nil)
+	if q.GetConfirm() {
+		known = s.sightingsAt(ctx, []cluster.Site{site}, nil) // cutovers in doubt have been settled since
+		s.tellStandbys(ctx, known)
+	}
+	answer.Risks = p.Risks.List()
 	if answer.Desktops = convert(known.Lost(), describeLost); len(known.Unreachable) > 0 {
 		answer.Consequences = append(answer.Consequences, fmt.Sprintf("the list of its desktops lacks what only %s knows", enumerate(known.Unreachable)))
-	}
-	if q.GetConfirm() {
-		s.tellStandbys(ctx, known)
 	}
 	return answer, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/choice"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
+	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
 // An inventory is what a cluster has before a sheet changes anything.
@@ -136,6 +137,7 @@ func (v *inventory) plan(rows []sheet.Row, image string, flags guestWish, respel
 		}
 		if s.wish.kind == qemu.Command {
 			s.wish.cpus, s.wish.sshKeys = cmp.Or(row.CPUs, flags.cpus), flags.sshKeys
+			s.wish.memory = config.Size(qemu.RoundMemory(int64(s.wish.memory)))
 		} else {
 			s.wish.profile = flags.profile
 		}

@@ -23,3 +23,10 @@ func TestSixMonthsAreNotTakenForSixMinutes(t *testing.T) {
 	assert.Contains(t, invoke(t.Context(), "desktop delete alice --keep 6m").stderr, "months or minutes")
 	assert.Nil(t, node.request())
 }
+
+func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
+	fakeCluster(t, &fakeNode{}, &fakeNode{})
+	line := "image import --name cut " + writeFile(t, make([]byte, 300_001))
+	assert.Contains(t, invoke(t.Context(), line).stderr, "truncated")
+	succeed(t, line+" --format raw")
+}

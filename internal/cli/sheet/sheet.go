@@ -57,6 +57,11 @@ func Read(r io.Reader, o Options) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, title := range t.titles {
+		if !slices.ContainsFunc(o.Required, func(c Column) bool { return new(Row).set(c, title.cell(at[c]), "") != nil }) {
+			return nil, Row{Line: title.line}.Errorf("this could be a desktop's row, and the file must begin with a header: move it below line %d, or remove it", t.header.line)
+		}
+	}
 	var rows []Row
 	var faults []error
 	named := map[string]Row{}

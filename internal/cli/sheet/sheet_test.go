@@ -116,3 +116,32 @@ func FuzzRead(f *testing.F) {
 		require.Equal(t, read(t, text), read(t, again))
 	})
 }
+
+func TestAQuoteSwallowsNoRow(t *testing.T) {
+	for _, rows := range []string{
+		"ben,a,b,\"\ncat,a,b,\"\n", "ben, a, b, \" \ncat, a, b, \"\n", "ben,a,b,\",x\ncat,a,b,\",y\n",
+		"ben,a,b,\"Sales\ncat,a,b,Screen 24\"\n", "ben,a,b,\"\ncat,a,b\ndan,a,b,\"\n",
+	} {
+		for _, separator := range []string{",", ";", "\t"} {
+			_, err := Read(strings.NewReader(strings.ReplaceAll("name,home,work,Team,Remarks\n"+rows, ",", separator)), desktops)
+			require.ErrorContains(t, err, "line 2: ", "%q with %q", rows, separator)
+		}
+	}
+	require.Len(t, read(t, "name,home,work,Address\nben,a,b,\"1 High St,\nLeeds, Yorkshire, UK\n\"\ncat,a,b,\"\"\"\"\n"), 2)
+}
+
+func TestAPointThatMayMarkThousandsIsRefused(t *testing.T) {
+	for _, cell := range []string{"2.048", "16.384 MB"} {
+		_, err := Read(strings.NewReader("name;home;work;RAM (MiB)\neve;a;b;"+cell), desktops)
+		require.ErrorContains(t, err, "line 2: column memory")
+	}
+	require.EqualValues(t, 128<<20, read(t, "name;home;work;RAM (GiB)\neve;a;b;0.125")[0].Memory)
+}
+
+func TestATitleMayHaveCommas(t *testing.T) {
+	for _, title := range []string{"New starters, 9 January, 2027\n", "Staff list,Printed:,09/01/2027,Page 1\nBy name, home, and work place\n"} {
+		require.Equal(t, read(t, clean), read(t, title+clean))
+	}
+	_, err := Read(strings.NewReader("Staff\ncy,north,south\n"+clean), desktops)
+	require.ErrorContains(t, err, "line 2: ")
+}

@@ -35,6 +35,7 @@ func (r record) cell(i int) string {
 
 // A table is a file's header, and the records below it.
 type table struct {
+	titles  []record // above the header, and as wide as a desktop's row
 	header  record
 	records []record
 }
@@ -56,8 +57,8 @@ func readTable(r io.Reader, required []Column) (*table, error) {
 	for _, separator := range ",;\t|" {
 		reader := csv.NewReader(strings.NewReader(lines))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		if header, known := findHeader(reader, len(required)); known > most {
-			t.header, rest, most = header, reader, known
+		if top, known := findHeader(reader, len(required)); known > most {
+			t, rest, most = top, reader, known
 		}
 	}
 	if rest == nil {
@@ -75,15 +76,14 @@ func readTable(r io.Reader, required []Column) (*table, error) {
 	}
 }
 
-// findHeader reads past any title, and returns the header with how many of its headings are known, which is 0 if there is none.
-// A row of three cells or more is never taken for a title, since it may be a desktop.
-func findHeader(reader *csv.Reader, required int) (header record, known int) {
+// findHeader reads past any titles, and returns them and the header, with how many of its headings are known. That is 0 if there is none.
+func findHeader(reader *csv.Reader, required int) (top table, known int) {
 	reader.LazyQuotes = true
 	defer func() { reader.LazyQuotes = false }()
 	for {
 		header, err := nextRecord(reader)
 		if err != nil {
-			return header, 0
+			return top, 0
 		}
 		filled := slices.DeleteFunc(slices.Clone(header.cells), func(cell string) bool { return cell == "" })
 		known := 0
@@ -92,8 +92,10 @@ func findHeader(reader *csv.Reader, required int) (header record, known int) {
 				known++
 			}
 		}
-		if known >= min(required, 2) || len(filled) > 2 {
-			return header, known
+		if top.header = header; known >= min(required, 2) {
+			return top, known
+		} else if len(filled) > 2 {
+			top.titles = append(top.titles, header)
 		}
 	}
 }
@@ -107,6 +109,9 @@ func nextRecord(reader *csv.Reader) (r record, err error) {
 			return r, err
 		}
 		for i := range r.cells {
+			if line, _ := reader.FieldPos(i); swallowsRows(r.cells[i], string(reader.Comma)) {
+				return r, Row{Line: line}.Errorf(`the quote (") in column %d makes one cell of the rows that follow: remove it, or if it is a ditto mark write the value out`, i+1)
+			}
 			r.cells[i] = strings.TrimFunc(r.cells[i], func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
 		}
 		for len(r.cells) > 0 && r.cells[len(r.cells)-1] == "" {
@@ -115,6 +120,16 @@ func nextRecord(reader *csv.Reader) (r record, err error) {
 	}
 	r.line, _ = reader.FieldPos(0)
 	return r, nil
+}
+
+// swallowsRows reports whether a quoted cell of several lines ends where another cell would begin, or has a further line that looks like a row.
+// In prose, a space follows each separator.
+func swallowsRows(cell, separator string) bool {
+	lines := strings.Split(cell, "\n")[1:]
+	return len(lines) > 0 && strings.HasSuffix(strings.TrimRight(cell, " "), separator) ||
+		slices.ContainsFunc(lines, func(line string) bool {
+			return strings.Count(line, separator)-strings.Count(line+" ", separator+" ") >= 2
+		})
 }
 
 // column returns the cells under a heading that are not empty.

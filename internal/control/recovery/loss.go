@@ -113,6 +113,18 @@ func PlanSiteLoss(lost cluster.Site) Plan {
 	return p
 }
 
+// GiveUp adds a lost site's desktops to its plan.
+func (p *Plan) GiveUp(desktops []Lost) {
+	found := prose.Findings{}
+	for _, d := range desktops {
+		if p.Risks.Add("desktop", d.ID); len(d.Checkpoints) == 0 {
+			p.Risks.Add(RiskCopies, d.ID)
+		}
+		found.Add(prose.Either(len(d.Checkpoints) == 0, "these have no checkpoint, and lose everything", "these go back to their checkpoints"), d.Name)
+	}
+	p.Consequences = slices.Concat(p.Consequences, found.Sentences())
+}
+
 // Stranded returns a state that is the caller's own. It has the desktops that are in a cutover to a site, and that site as lost.
 func Stranded(state *ledger.State, lost cluster.Site) *ledger.State {
 	stranded := ledger.NewState(state.Site)

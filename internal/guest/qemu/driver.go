@@ -66,6 +66,9 @@ func CheckHardware(memoryBytes int64, args string) error {
 	return err
 }
 
+// RoundMemory rounds a size up to what a guest can have, which is whole MiB.
+func RoundMemory(bytes int64) int64 { return max(bytes, (bytes+mib-1)/mib*mib) }
+
 // CPUs returns how many processors a guest has, by Args that have passed a check.
 func CPUs(args string) int {
 	s, _ := ParseSettings(args)

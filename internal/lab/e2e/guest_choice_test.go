@@ -65,3 +65,22 @@ func TestADesktopGetsTheGuestThatItsDiskIsFor(t *testing.T) {
 		w.eventually(func(c *assert.CollectT) { assert.NotZero(c, w.desktop(name).show().GetOverlayBytes()) })
 	}
 }
+
+func TestAVirtualMachineTakesADecimalSizeAndNoUEFIDisk(t *testing.T) {
+	w := onLoopback(t)
+	boots, uefi := make([]byte, 1<<20), make([]byte, 1<<20)
+	copy(boots, "\xfb\xf4\xeb\xfd")
+	uefi[450] = 0xef
+	for name, content := range map[string][]byte{"boots": boots, "uefi": uefi} {
+		copy(content[510:], "\x55\xaa")
+		w.must("image", "import", w.write(name+".raw", content), "--name", name, "--site", "north")
+	}
+	w.must("desktop", "create", "vm", "--image", "boots", "--site", "north", "--memory", "128MB", "--cpus", "1")
+	require.EqualValues(t, 123<<20, w.desktop("vm").show().GetMemoryBytes())
+	w.must("desktop", "stop", "vm", "--force")
+	w.must("desktop", "set", "vm", "--memory", "256MB")
+	w.must("desktop", "bulk-create", w.write("staff.csv", []byte("name,home,work,RAM (MB)\nvm,north,south,256\nnew,north,south,512\n")), "--image", "boots", "--dry-run")
+
+	require.Contains(t, w.fails(refused, "desktop", "create", "hangs", "--image", "uefi", "--site", "north"), "UEFI")
+	require.Contains(t, w.fails(refused, "desktop", "create", "hangs", "--image", "uefi", "--site", "north", "--guest", "qemu"), "UEFI")
+}

@@ -219,3 +219,16 @@ func TestAssigningADesktopWhileTheSiteWithItsUsersTokenIsSilent(t *testing.T) {
 	require.Eventually(t, func() bool { return user.run("desktop", "show", "second").code == 0 }, time.Minute, 50*time.Millisecond,
 		"the command succeeded, and the user's token does not open the desktop")
 }
+
+func TestDeclareLostGivesUpNoDesktopThatItsPlanDidNotList(t *testing.T) {
+	w := onLoopback(t)
+	w.must("image", "push", "base", "--site", "south")
+	restart := w.hit(w.Kill, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south")
+	restart()
+	w.whole()
+	move(w.idle("bob"), south)
+	w.hit(w.Kill, w.Nodes(south)...)
+	require.Contains(t, w.fails(refused, "site", "declare-lost", "south", "--yes"), "bob")
+	w.must("site", "declare-lost", "south", "--yes")
+}

@@ -33,6 +33,11 @@ const (
 	MaxTimeScale = 100_000
 )
 
+const (
+	unsetSize Size = -1      // which no file can say
+	leastSize Size = 1 << 20 // a smaller one lacks its unit
+)
+
 var (
 	trackers     = []string{"auto", "kernel", "compare"}
 	accelerators = []string{"tcg", "kvm"}
@@ -132,10 +137,12 @@ func Load(path string) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
+	n.StandbyQuota = unsetSize
 	err = load(path, &n, func() error {
 		if err := n.check(); err != nil {
 			return err
 		}
+		n.StandbyQuota = max(n.StandbyQuota, 0)
 		n.resolvePaths(dir)
 		return nil
 	})
@@ -146,8 +153,8 @@ func (n *Node) check() error {
 	switch {
 	case n.Name == "":
 		return errors.New(`name is missing: give this node's name in the roster, such as "downtown/1"`)
-	case slices.Contains([]string{n.DataDir, n.RunDir, n.Identity, n.Authority}, ""):
-		return errors.New("data_dir, run_dir, identity and authority cannot be empty: leave a key out for its default")
+	case slices.Contains([]string{n.DataDir, n.RunDir, n.Identity, n.Authority, n.QEMU}, ""):
+		return errors.New("data_dir, run_dir, identity, authority and qemu cannot be empty: leave a key out for its default")
 	case n.FailoverAfter < Duration(time.Second):
 		return errors.New("failover_after must be at least 1s, or an election would reboot desktops")
 	case n.ScrubEvery < Duration(time.Minute) || n.CollectAfter < Duration(time.Minute):
@@ -156,8 +163,10 @@ func (n *Node) check() error {
 		return errors.New("on_time must be above zero")
 	case !(n.TimeScale >= MinTimeScale && n.TimeScale <= MaxTimeScale):
 		return fmt.Errorf("time_scale is %v, and must be from %v to %v", n.TimeScale, MinTimeScale, MaxTimeScale)
-	case n.Memory == 0:
-		return errors.New("memory must be above zero")
+	case n.Memory < leastSize:
+		return errors.New(`memory must be above zero, and written with its unit, as in "64GiB"`)
+	case n.StandbyQuota != unsetSize && n.StandbyQuota < leastSize:
+		return errors.New(`standby_quota must be at least "1MiB", which keeps next to none: write its unit, or leave the key out for no limit`)
 	case !slices.Contains([]string{"", "text", "json"}, n.LogFormat):
 		return fmt.Errorf(`log_format %.40q is neither "text" nor "json"`, n.LogFormat)
 	case !slices.Contains(trackers, n.Tracker):

@@ -77,8 +77,21 @@ func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 var loneLetter = regexp.MustCompile(`(?i)[kmgtpe]$`)
 
+var thousands = regexp.MustCompile(`^\s*[1-9]\d{0,2}\.\d{3}\D`)
+
+// checkPoint refuses a number with a unit, such as "2.048MiB", that is a thousand times as large in some countries.
+func checkPoint(text []byte) error {
+	if thousands.Match(text) {
+		return fmt.Errorf("the point in %.40q could mark decimals or thousands: leave it out, or write more or fewer than three decimals", text)
+	}
+	return nil
+}
+
 // UnmarshalText reads a size. It refuses commas, which mark decimals in some countries and thousands in others.
 func (s *Size) UnmarshalText(text []byte) error {
+	if err := checkPoint(text); err != nil {
+		return err
+	}
 	parsed, err := humanize.ParseBytes(loneLetter.ReplaceAllString(string(bytes.TrimSpace(text)), "${0}iB"))
 	if err != nil || parsed > math.MaxInt64 || bytes.ContainsRune(text, ',') {
 		return fmt.Errorf(`%.40q is not a size such as "256MiB" or "1.5GB"`, text)
@@ -90,8 +103,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 // UnmarshalTOML keeps the decoder from taking a bare number unchecked.
 func (s *Size) UnmarshalTOML(raw []byte) error { return unmarshalAsText(s, raw) }
 
-// ParseMemory reads the size of a desktop's memory. One that is not in whole pages, such as "2GB", is rounded up to whole MiB,
-// which every kind of guest can take. A tiny one is refused, since "4096" is more likely meant as MiB than as bytes.
+// ParseMemory reads the size of a desktop's memory. One that is not in whole pages, such as "2GB", is rounded up to whole MiB.
+// A tiny one is refused, since "4096" is more likely meant as MiB than as bytes.
 func ParseMemory(text string) (size Size, err error) {
 	const least, mib = 64 << 10, 1 << 20
 	if err := size.UnmarshalText([]byte(text)); err != nil {
@@ -110,18 +123,26 @@ func ParseMemory(text string) (size Size, err error) {
 type Mbit float64
 
 var (
-	bitRate   = regexp.MustCompile(`(?i)^([\d.]+) ?(?:([kmg])(?:bit|bit/s|bps|b/s)?)?$`)
+	bitRate   = regexp.MustCompile(`(?i)^([\d.]+) ?(?:([kmg])(?:bit|bit/s|(?-i:b)[p/]s)?)?$`)
+	byteRate  = regexp.MustCompile(`B[p/]s$`)
 	mbitsEach = map[string]float64{"": 1, "k": 1e-3, "m": 1, "g": 1e3}
 )
 
 // MarshalText returns the rate with its unit.
 func (m Mbit) MarshalText() ([]byte, error) {
-	return append(strconv.AppendFloat(nil, float64(m), 'f', -1, 64), "Mbit/s"...), nil
+	text := append(strconv.AppendFloat(nil, float64(m), 'f', -1, 64), "Mbit/s"...)
+	if checkPoint(text) != nil {
+		text = bytes.Replace(text, []byte("M"), []byte("0M"), 1)
+	}
+	return text, nil
 }
 
 // UnmarshalText reads a rate.
 func (m *Mbit) UnmarshalText(text []byte) error {
-	if size := Size(0); bytes.HasSuffix(text, []byte("B/s")) && size.UnmarshalText(text[:len(text)-len("/s")]) == nil {
+	if err := checkPoint(text); err != nil {
+		return err
+	}
+	if size := Size(0); byteRate.Match(text) && size.UnmarshalText(text[:len(text)-len("/s")]) == nil {
 		*m = Mbit(size) * 8 / 1e6
 		return nil
 	}

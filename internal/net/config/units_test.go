@@ -19,3 +19,28 @@ func TestATimeToKeepIsNeverMinutesByMistake(t *testing.T) {
 		assert.Equal(t, want, time.Duration(n.KeepDeleted), text)
 	}
 }
+
+func TestARateInBytesIsNotTakenForBits(t *testing.T) {
+	for text, want := range map[string]Mbit{
+		"100MBps": 800, "100 MB/s": 800, "1GBps": 8000, "100Mbps": 100, "100MBit/s": 100, "100MBIT": 100,
+		"100MBPS": 0, "100MB/S": 0, "100MB": 0, "1.000Mbit": 0, "1.000MB/s": 0,
+	} {
+		var rate Mbit
+		assert.Equal(t, want == 0, rate.UnmarshalText([]byte(text)) != nil, text)
+		assert.Equal(t, want, rate, text)
+	}
+}
+
+func TestASettingThatCannotBeMeantIsRefused(t *testing.T) {
+	for line, want := range map[string]string{
+		`standby_quota = 0`:     "standby_quota must be",
+		`standby_quota = "0GB"`: "standby_quota must be",
+		`standby_quota = 500`:   "standby_quota must be",
+		`memory = 65536`:        "with its unit",
+		`memory = "65.536MiB"`:  "decimals or thousands",
+		`qemu = ""`:             "cannot be empty",
+	} {
+		_, err := Load(written(t, "name = 'a/1'\n"+line))
+		assert.ErrorContains(t, err, want, line)
+	}
+}

@@ -32,6 +32,14 @@ func declaredSize(head []byte) int64 {
 		return product(1<<head[108], le.Uint64(head[72:]))
 	case has(head, 54, "FAT1"), has(head, 82, "FAT32"):
 		return product(uint64(le.Uint16(head[11:])), cmp.Or(uint64(le.Uint16(head[19:])), uint64(le.Uint32(head[32:]))))
+	case has(head, 512, "LABELONE") && has(head, 532, "\x20\x00\x00\x00LVM2 001"):
+		return product(1, le.Uint64(head[576:]))
+	case has(head, 0, "hsqs") && has(head, 28, "\x04\x00"):
+		return product(1, le.Uint64(head[40:]))
+	case has(head, 1024, "\xe2\xe1\xf5\xe0"): // EROFS
+		return product(1<<head[1036], uint64(le.Uint32(head[1060:])))
+	case has(head, 1024, "\x10\x20\xf5\xf2"): // F2FS
+		return product(1<<head[1040], le.Uint64(head[1060:]))
 	case len(head) == headSize && has(head, 0x10040, "_BHRfS_M"):
 		return product(1, le.Uint64(head[0x100d1:])) // this device's part
 	}

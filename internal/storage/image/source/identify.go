@@ -3,6 +3,7 @@ package source
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -129,11 +130,38 @@ func byType(head, tail []byte, size int64) string {
 
 func certainly(head []byte) string {
 	for k := mimetype.Detect(head); k != nil; k = k.Parent() {
-		if name, _, _ := strings.Cut(k.String(), ";"); certain[name] != "" {
+		if name, _, _ := strings.Cut(k.String(), ";"); certain[name] != "" && confirmed(name, head) {
 			return certain[name]
 		}
 	}
 	return ""
+}
+
+// confirmed looks further into the types whose signatures have only two bytes.
+func confirmed(name string, head []byte) bool {
+	const deflate, peOffset = "\x08", 0x3c
+	switch name {
+	case "application/gzip":
+		return has(head, 2, deflate)
+	case "application/x-cpio":
+		return has(head, 0, "0707")
+	case "application/vnd.microsoft.portable-executable":
+		return len(head) < peOffset+4 || binary.LittleEndian.Uint32(head[peOffset:]) < headSize
+	}
+	return true
+}
+
+// byChance reports whether a file's type rests on so few of its first bytes that a disk may well begin with them.
+func byChance(head []byte, kind *mimetype.MIME) bool {
+	const reach, telling = 64, 4
+	changed, count := slices.Clone(head), 0
+	for i := range min(reach, len(head)) {
+		if changed[i] = ^head[i]; !mimetype.Detect(changed).Is(kind.String()) {
+			count++
+		}
+		changed[i] = head[i]
+	}
+	return count < telling
 }
 
 func isText(kind *mimetype.MIME) bool {
@@ -160,7 +188,7 @@ func suspect(head, tail []byte, size int64) string {
 		return fmt.Sprintf("its %d bytes are less than a block, and %s", size, unknown)
 	case allText(head, tail):
 		return "it begins and ends as text does, and " + unknown
-	case kind.Parent() != nil && !isText(kind): // by a signature that a disk may have by chance
+	case kind.Parent() != nil && !isText(kind) && !byChance(head, kind):
 		return fmt.Sprintf("it begins as a file of type %s does, and %s", kind, unknown)
 	}
 	return ""

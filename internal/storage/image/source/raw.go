@@ -29,9 +29,12 @@ func (s *Source) checkRaw(head []byte) error {
 	if want := declaredSize(head); want > size {
 		return fmt.Errorf("the image is truncated: its partition table or file system describes %d bytes, and it has %d", want, size)
 	}
-	s.doubt = suspect(head, tail, size)
+	s.doubt, s.ragged = suspect(head, tail, size), size%sectorSize != 0 && declaredSize(head) == 0
 	return nil
 }
+
+// Ragged reports whether a file that does not declare its size ends inside a sector, as no whole disk does.
+func (s *Source) Ragged() bool { return s.ragged }
 
 func (d *rawDisk) nextData(offset int64) (start, end int64, err error) {
 	if d.device {

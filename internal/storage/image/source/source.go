@@ -43,6 +43,7 @@ type Source struct {
 	disk    disk
 	changes []string
 	doubt   string
+	ragged  bool
 }
 
 // A disk is the content of a file, in one format.

@@ -76,3 +76,28 @@ func TestBlankAndUnpartitionedDisksAreNotDoubted(t *testing.T) {
 		require.Empty(t, doubtOf(t, disk), name)
 	}
 }
+
+func TestNoDiskIsDoubtedForASignatureThatItHasByChance(t *testing.T) {
+	noise := make([]byte, headSize)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(noise)
+	for _, start := range []string{"\xff\xfb", "\xff\xf3", "\xff\xf1", "\xff\x0a", "\x0b\x77", "BM", "MZ", "\x1f\x8b", "\xc7\x71", "FWS"} {
+		require.Empty(t, doubtOf(t, slices.Concat([]byte(start), noise[len(start):])), "%q", start)
+	}
+}
+
+func TestADiskWithNoPartitionTableIsRefusedIfItIsCutShort(t *testing.T) {
+	for name, marks := range map[string]map[int]string{ // of a disk of 1 MiB
+		"LVM":      {512: "LABELONE", 532: "\x20\x00\x00\x00LVM2 001", 576: "\x00\x00\x10"},
+		"SquashFS": {0: "hsqs", 28: "\x04", 40: "\x00\x00\x10"},
+		"EROFS":    {1024: "\xe2\xe1\xf5\xe0", 1036: "\x0c", 1060: "\x00\x01"},
+		"F2FS":     {1024: "\x10\x20\xf5\xf2", 1040: "\x0c", 1060: "\x00\x01"},
+	} {
+		disk := make([]byte, 1<<20)
+		for offset, mark := range marks {
+			copy(disk[offset:], mark)
+		}
+		require.Empty(t, doubtOf(t, disk), name)
+		_, err := Open(writeFile(t, disk[:512<<10]), Detect)
+		require.ErrorContains(t, err, "truncated", name)
+	}
+}
