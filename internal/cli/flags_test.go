@@ -3,7 +3,9 @@ package cli
 import (
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
@@ -25,8 +27,12 @@ func TestSixMonthsAreNotTakenForSixMinutes(t *testing.T) {
 }
 
 func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
-	fakeCluster(t, &fakeNode{}, &fakeNode{})
-	line := "image import --name cut " + writeFile(t, make([]byte, 300_001))
-	assert.Contains(t, invoke(t.Context(), line).stderr, "truncated")
-	succeed(t, line+" --format raw")
+	cmd, path := new(cobra.Command), writeFile(t, make([]byte, 300_001))
+	open := diskFileFlag(cmd)
+	_, err := open(path)
+	require.ErrorContains(t, err, "truncated")
+	require.NoError(t, cmd.Flags().Set("format", "raw"))
+	disk, err := open(path)
+	require.NoError(t, err)
+	require.NoError(t, disk.Close())
 }
