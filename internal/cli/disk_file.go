@@ -26,7 +26,7 @@ func diskFileFlag(cmd *cobra.Command) (open func(path string) (*source.Source, e
 			return nil, err
 		}
 		if disk.Ragged() {
-			return nil, errors.Join(fmt.Errorf("%s seems to be truncated, since it ends inside a sector (%s)", path, forceRaw), disk.Close())
+			return nil, errors.Join(exitf(exitRefused, "%s may not be a disk, or is truncated, since it ends inside a sector (%s)", path, forceRaw), disk.Close())
 		}
 		if doubt := disk.Doubt(); doubt != "" {
 			show.Line(cmd.ErrOrStderr(), "%s may not be a disk: %s", path, doubt)
