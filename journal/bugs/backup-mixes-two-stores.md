@@ -9,6 +9,6 @@
 **Fix.** A desktop's folder has an empty file for its store, with a random name. A folder that has two, and segments that cover others, is damaged, so it is set aside and copied from its peers. A backup that has replaced every segment is merely old.
 A number in each segment would be exact, but the last release could not read it.
 
-**Cost.** One empty file for each replica. A backup from before this release has none, and is not noticed.
+**Cost.** One empty file for each replica. A backup from before this release has none, and was [not noticed](old-backup-mixes-stores.md).
 
 **Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt`.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing tied a folder or a log to its node.
 
-**Fix.** `data_dir/owner` names the node and the cluster. A log whose group has no node of the site is neither opened nor counted in a census, which covers a ledger that was copied alone. One copied alone from another cluster with the very same node names is not noticed.
+**Fix.** `data_dir/owner` names the node and the cluster. A log whose group has no node of the site is neither opened nor counted in a census, which covers a ledger that was copied alone. One copied alone from another cluster with the very same node names was [not noticed](foreign-ledger-same-names.md).
 
 **Cost.** None.
 

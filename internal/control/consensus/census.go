@@ -128,7 +128,7 @@ func (m *Member) newest() (*logImage, cluster.Node) {
 			best = s.log
 		}
 	}
-	return &logImage{&pb.HardState{Term: &term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}, leader
+	return &logImage{hard: &pb.HardState{Term: &term, Vote: &m.id, Commit: best.hard.Commit}, snapshot: best.snapshot, entries: best.entries}, leader
 }
 
 // runningLog returns the newest log of the nodes that hold leases, if those are a majority of its voters.
@@ -181,7 +181,7 @@ func (m *Member) toFollow() *logImage {
 	if _, index := best.last(); index == 1 || !slices.Equal(slices.Sorted(slices.Values(best.voters())), slices.Sorted(slices.Values(log.voters()))) {
 		return log // the voters have lost theirs, or are not the ones that were waited for
 	}
-	return &logImage{&pb.HardState{Term: log.hard.Term, Vote: &m.id, Commit: best.hard.Commit}, best.snapshot, best.entries}
+	return &logImage{hard: &pb.HardState{Term: log.hard.Term, Vote: &m.id, Commit: best.hard.Commit}, snapshot: best.snapshot, entries: best.entries}
 }
 
 // Awaited returns the nodes without whose answers this member cannot be admitted.

@@ -22,6 +22,7 @@ type logImage struct {
 	hard     *pb.HardState
 	snapshot *pb.Snapshot
 	entries  []*pb.Entry // all that follow the snapshot
+	label    []byte      // of the file that it was read from, if that has one
 }
 
 func newLog(index, term uint64, conf *pb.ConfState, state []byte) *logImage {
@@ -126,6 +127,10 @@ func (l *logImage) settledChange() (index uint64) {
 func (l *logImage) add(first bool, record []byte) error {
 	if len(record) == 0 || first != (record[0] == snapshotRecord) {
 		return errors.New("a log has one snapshot, at its start")
+	}
+	if isLabel(record) {
+		l.label = record
+		return nil
 	}
 	switch kind, body := record[0], record[1:]; kind {
 	case snapshotRecord:

@@ -84,6 +84,9 @@ type Config struct {
 	Machine Machine
 	Scratch func() Machine // returns an unused one
 
+	// Cluster tells the file from that of another cluster whose nodes have the same names.
+	Cluster string
+
 	// SnapshotEvery is the number of entries between snapshots, or zero for the default.
 	SnapshotEvery uint64
 

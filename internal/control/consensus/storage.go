@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,7 +39,7 @@ type storage struct {
 // openStorage reads the file. If it is missing, damaged or another site's, the log is that of a new site.
 func openStorage(cfg Config) (s *storage, found bool, err error) {
 	file, log, err := readLog(cfg.FS, cfg.Path)
-	if log != nil && len(cfg.Founders) > 0 && log.leavesOut(cfg.Nodes...) {
+	if log != nil && cfg.foreign(log) {
 		file, log, err = nil, nil, errors.Join(errForeign, file.Close())
 	}
 	unusable := errors.Is(err, record.ErrDamaged) || errors.Is(err, record.ErrUnreadable) && cfg.DiskWorks() || errors.Is(err, errForeign)
@@ -129,7 +130,7 @@ func (s *storage) write() {
 	}
 	records, rewrite, waiting := s.unwritten, s.rewrite, s.waiting
 	if rewrite {
-		records = s.export().records()
+		records = slices.Insert(s.export().records(), 1, Label(s.cfg.Cluster))
 	}
 	s.unwritten, s.rewrite, s.waiting, s.busy = nil, false, nil, true
 	var err error

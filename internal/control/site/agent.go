@@ -123,7 +123,7 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	a.ran = lastRan(cfg)
 	a.member, err = consensus.Open(consensus.Config{
-		Self: cfg.Self.Node, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
+		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Scratch: func() consensus.Machine { return a.scratch() }, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
 		MarkFS: cfg.SpillFS, MarkPath: path.Join(cfg.MarkDir, ledgerMark), DiskWorks: func() bool { return diskWorks(cfg) },
 		Served: cfg.Served || a.folders.Found(), Admitted: cfg.Admitted, Leased: a.leased, Elected: a.elected, Failed: cfg.Failed,

@@ -17,6 +17,7 @@ import (
 type Config struct {
 	Self          cluster.Member
 	Roster        *cluster.Roster
+	Cluster       string // its fingerprint
 	Release       string
 	Memory        int64 // for desktops
 	FailoverAfter time.Duration

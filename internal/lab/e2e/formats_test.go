@@ -21,8 +21,11 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
@@ -138,6 +141,7 @@ func (w *world) unpack(data fs.FS, dir string) {
 	if archived, err := fs.ReadFile(data, "owner"); err == nil { // it names a cluster whose keys are not in the archive
 		require.Len(t, archived, len(owner))
 		require.NoError(t, os.WriteFile(ownerFile, owner, 0o600))
+		w.unlabel(site.LedgerPath(dir), strings.Fields(string(archived))[4])
 	}
 	imprints, err := filepath.Glob(filepath.Join(dir, "desktops", "*", "imprint")) // which tell a copy from the original
 	require.NoError(t, err)
@@ -146,6 +150,19 @@ func (w *world) unpack(data fs.FS, dir string) {
 		f, err := vfs.OS.Create(path)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(mark.WriteImprint(f), f.Close()))
+	}
+}
+
+// unlabel takes the name of a cluster out of a ledger's file, if it is there.
+func (w *world) unlabel(path, fingerprint string) {
+	var records [][]byte
+	file, _, err := record.Salvage(vfs.OS, path, func(r record.Record) { records = append(records, r.Head) })
+	require.NoError(w.t, err)
+	require.NoError(w.t, file.Close())
+	if len(records) > 1 && slices.Equal(records[1], consensus.Label(fingerprint)) {
+		file, err = record.Create(vfs.OS, path, slices.Delete(records, 1, 2)...)
+		require.NoError(w.t, err)
+		require.NoError(w.t, file.Close())
 	}
 }
 

@@ -73,6 +73,9 @@ type opener func(fs vfs.FS, path string, visit func(record.Record) error) (*reco
 // loadSegments reads the segments that make up the store, and returns those that a rewrite has replaced.
 func (s *Store) loadSegments(found []span, open opener) (covered []span, _ error) {
 	spans, covered, err := widest(found)
+	if err == nil {
+		err = s.checkCovered(spans, covered)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -24,8 +24,10 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 	} else if len(found) == 0 {
 		return nil, false, fmt.Errorf("%s holds no store", dir)
 	}
-	_, _, gap := widest(found)
-	whole, next, filling := gap == nil, firstSegment, false
+	spans, covered, gap := widest(found)
+	unsealed := func(name span) bool { _, err := s.summaryOf(name); return err != nil }
+	whole = gap == nil && s.checkCovered(spans, covered) == nil && !slices.ContainsFunc(spans[:len(spans)-1], unsealed)
+	next, filling := firstSegment, false
 	newest := slices.MaxFunc(found, func(a, b span) int { return cmp.Compare(a.last, b.last) }).last
 	for _, name := range found {
 		if name.last < next { // a rewrite has replaced it

@@ -3,7 +3,6 @@ package store
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +31,7 @@ func CheckTag(fs vfs.FS, dir string) error {
 	}
 	tags := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 	if _, covered, _ := widest(found); len(tags) > 1 && len(covered) > 0 {
-		return fmt.Errorf("%w: the files of another store have been copied over those in %s", ErrDamaged, dir)
+		return errMixed(dir)
 	}
 	if len(tags) == 1 && len(found) > 0 {
 		return nil

@@ -13,6 +13,12 @@ import (
 )
 
 func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
+	t.Run("with its tag", func(t *testing.T) { copyOver(t, 0, "desktop/disk", "desktop") })
+	t.Run("from before tags", func(t *testing.T) { copyOver(t, 1, "desktop/disk") })
+}
+
+// copyOver copies the folders. Each write moves a store's position by step.
+func copyOver(t *testing.T, step uint64, folders ...string) {
 	const dir, pages = "desktop/disk", 24
 	open := func(fs vfs.FS) (*Store, error) {
 		if err := CheckTag(fs, dir); err != nil {
@@ -25,10 +31,10 @@ func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
 		s, err := open(fs)
 		require.NoError(t, err)
 		s.sizes = sizes{minSegment: 600, maxSegment: 600, step: 1 << 20}
-		for range 10 + random.IntN(40) {
+		for i := range 10 + random.IntN(40) {
 			content := make([]byte, page.Size)
 			content[0], content[1] = byte(random.Uint32()), 1
-			require.NoError(t, s.Append([]Block{Pack(page.Number(random.IntN(pages)), page.Sum(content), content)}, Stamp{}))
+			require.NoError(t, s.Append([]Block{Pack(page.Number(random.IntN(pages)), page.Sum(content), content)}, Stamp{Position: Position{Term{Index: step * seed}, step * uint64(i)}}))
 			for more := true; more; {
 				more, err = s.Tidy()
 				require.NoError(t, err)
@@ -41,7 +47,7 @@ func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
 	for seed := range uint64(300) {
 		backup, old := worked(2 * seed)
 		fs, current := worked(2*seed + 1)
-		for _, folder := range []string{dir, filepath.Dir(dir)} {
+		for _, folder := range folders {
 			names, err := backup.List(folder)
 			require.NoError(t, err)
 			for _, name := range names {
@@ -52,6 +58,9 @@ func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
 		}
 		if s, err := open(fs); err != nil {
 			require.ErrorIs(t, err, ErrDamaged)
+			if s, sound, _ := Salvage(fs, dir, pages); sound {
+				require.Contains(t, []page.Hash{old, current}, s.Tree().Root(), "seed %d, salvaged", seed)
+			}
 		} else {
 			require.Contains(t, []page.Hash{old, current}, s.Tree().Root(), "seed %d", seed)
 			whole++

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/storage/record"
+)
+
+// checkCovered fails with ErrDamaged unless a rewrite can have left the covered segments. It needs no tag.
+//
+// If one store is copied over another, and their segments add up to a third, then either the copy's newest is covered, though
+// it is not sealed, or one of the copy's follows one of the other's. In that case the copy has a covered one that ends in the same place.
+func (s *Store) checkCovered(spans, covered []span) error {
+	for _, old := range covered {
+		was, err := s.summaryOf(old)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(spans, func(wide span) bool { return wide.last == old.last })
+		if i < 0 {
+			continue
+		}
+		if now, err := s.summaryOf(spans[i]); err != nil || !now.rewrites(was) {
+			return cmp.Or(err, errMixed(s.dir))
+		}
+	}
+	return nil
+}
+
+func errMixed(dir string) error {
+	return fmt.Errorf("%w: the files of another store have been copied over those in %s", ErrDamaged, dir)
+}
+
+func (s *Store) summaryOf(name span) (head, error) {
+	log, err := record.OpenSealed(s.fs, name.path(s.dir))
+	if err != nil {
+		return head{}, err
+	}
+	h, err := (&segment{Log: log}).summary()
+	return h, errors.Join(err, log.Close())
+}
+
+// rewrites reports whether the summary can be that of a run of segments which ended in last.
+func (h head) rewrites(last head) bool {
+	hashes := make(map[page.Number]page.Hash, len(last.entries))
+	for _, e := range last.entries {
+		hashes[e.number] = e.hash
+	}
+	return h.stamp == last.stamp && !slices.ContainsFunc(h.entries, func(e entry) bool {
+		was, both := hashes[e.number]
+		return both && e.hash != page.Absent && e.hash != was
+	})
+}

@@ -1,0 +1,13 @@
+# A backup from before stores had tags could mix with a newer store
+
+**Found by** the author of [the fix that it limited](backup-mixes-two-stores.md).
+
+**How it showed.** Copied over a replica that had been made anew, it opened as a disk that the desktop never had. A salvage called any such mixture whole, tags or not.
+
+**Cause.** Segments that wider ones cover were removed unread, as what a rewrite has left.
+
+**Fix.** They are read first. Each must be sealed, and one that ends where the wider one does must have its stamp, and agree with it on the pages that both have. An ID in each segment was rejected, since the old backups would have none.
+
+**Cost.** An open after a crash in a rewrite reads a few more summaries. If one has rotted, or is the newest of the same store's backup, the replica is copied from its peers.
+
+**Test.** `TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt`.
