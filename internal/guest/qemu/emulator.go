@@ -205,6 +205,10 @@ func (e *emulator) stop() error {
 // It has no timer, since a save that QEMU began late would wait for a reader for ever. Each has a new socket, so none can meet an earlier one's bytes.
 // That has no path, since the guest's folder may have been removed.
 func (e *emulator) save(d *devices) error {
+	// The emulator keeps the flags that SSE arithmetic has raised outside MXCSR, and saves only that. Showing the registers folds them in.
+	if err := e.monitor.Execute("human-monitor-command", qmp.Args{"command-line": "info registers -a"}, nil); err != nil {
+		return err
+	}
 	const name = "outgoing"
 	stream, theirs, err := socketPair()
 	if err != nil {

@@ -41,6 +41,7 @@ func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
 		const migration = `{"event":"MIGRATION","data":{"status":%q}}`
 		answer("")
 		for _, s := range saves {
+			answer("") // with the registers
 			given := answer("")
 			if !assert.Len(t, given, 1) {
 				return
