@@ -123,6 +123,10 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		if trouble := mismatchTrouble(d); trouble != "" {
 			troubles.Add(trouble, d.Name)
 		}
+		if longUnverified(d, time.Now()) {
+			troubles.Add("the source of a move of the last day has not confirmed that all of the memory arrived as it was, "+
+				"so these run on unverified (to be certain of one, stop and start it)", d.Name)
+		}
 		if outOfReach(state, d) {
 			status.UnreachableDesktops++
 		}
@@ -188,6 +192,15 @@ func mismatchTrouble(d *ledger.Desktop) string {
 	}
 	return "a move of the last day brought memory that was not the source's, so " +
 		prose.Either(d.RebootedSince(m.Ended), "these were rebooted, and what they wrote in between may be wrong", "stop and start these if they have run since")
+}
+
+// verifiedWithin is several times what a source takes to hash 8 GiB.
+const verifiedWithin = 30 * time.Second
+
+func longUnverified(d *ledger.Desktop, now time.Time) bool {
+	return slices.ContainsFunc(d.UnverifiedMoves(), func(m ledger.Move) bool {
+		return now.Sub(m.Ended) > verifiedWithin && now.Sub(m.Ended) < rebootsWithin
+	})
 }
 
 // owedAlarms names the sites that have yet to hear of an end of someone's access, and the desktops whose sites have yet to hear of a mismatch.

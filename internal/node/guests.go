@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
 const checkGuestsEvery = time.Second
@@ -25,6 +26,9 @@ func (n *node) awaitStragglers(ctx context.Context) error {
 		patience = 0
 	}
 	n.machines.AwaitStragglers(ctx, patience, func(m guest.Control) {
+		if late, ok := m.(*machine.Machine); ok {
+			n.mover.ResumeAudit(late)
+		}
 		if ctx.Err() == nil {
 			n.site.Do(func() { n.site.Agent.AdoptLate(m) })
 		}

@@ -13,7 +13,7 @@ type Outlook struct {
 	At     time.Time
 	Pages  int   // that the receiver lacks
 	Bytes  int64 // that those take on the link
-	Loaded bool  // the receiver has the memory in a process, or needs none
+	Loaded bool  // the receiver has the memory in a process, or needs none, and any check that must come first has ended
 	Early  bool  // it has yet to be asked to load that, so the move is not waiting for it
 	Path   Path
 	Link   Status
@@ -46,6 +46,7 @@ type forecast struct {
 	Outlook
 	dirtyRate int64         // on the link
 	devices   time.Duration // to save an emulator's, and then to restore them
+	checks    checks
 
 	least   int64 // bytes, at the last real progress
 	stalled time.Duration
@@ -110,7 +111,7 @@ func (f *forecast) Freeze() time.Duration {
 	if !f.Link.Known {
 		return 0
 	}
-	return f.ready() + f.Path.MinRTT/2
+	return f.ready() + min(f.checks.took, f.CheckWithin()) + f.Path.MinRTT/2
 }
 
 // FreezeOnceConverged forecasts the freeze of a desktop that changes so much in one GaugeWindow.

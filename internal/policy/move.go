@@ -162,7 +162,7 @@ func (m *Move) Sprinted(now, gone time.Time, busy time.Duration) time.Time {
 // Stayed says that the attempt has closed with the desktop still at its source. Pauses counts those
 // of the whole move. It returns the reason for which the move is refused, if it is.
 func (m *Move) Stayed(now time.Time, pauses int, cause error) error {
-	if pauses >= mostPauses {
+	if m.checks.pauses = pauses; pauses >= mostPauses {
 		return fmt.Errorf("%d pauses left the desktop where it was; the last: %w", pauses, cause)
 	}
 	if m.failed >= int(giveUpAfter/retryAtMost) {

@@ -23,6 +23,9 @@ type Prediction struct {
 	Bytes          int64 // for those, on the link
 	Layers, Memory int64 // bytes to fetch, and to load
 
+	Size  int64         // of the memory, in bytes
+	Check time.Duration // that one of it takes
+
 	Spreads []Spread // ascending
 	Cost    float64  // bytes on the link, for a page that has changed
 
@@ -64,7 +67,7 @@ func (p *Prediction) Run() (bytes int64, took, freeze time.Duration, err error) 
 	f := forecast{Outlook: Outlook{
 		Pages: p.Pages, Bytes: p.Bytes, Loaded: true,
 		Path: Path{RTT: p.RTT, MinRTT: p.RTT}, Link: Status{Known: true, Rate: p.Rate, Capacity: p.Rate},
-	}}
+	}, checks: checks{memory: p.Size, took: p.Check}}
 	for round := range mostRounds {
 		length := max(OnLink(f.Bytes, p.Rate), time.Duration(f.Pages)*pageWork, shortestRound)
 		bytes, took = bytes+f.Bytes, took+length

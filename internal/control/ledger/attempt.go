@@ -36,6 +36,9 @@ func (c Open) apply(t *txn) error {
 		}
 		d.Highest++
 		d.Attempt = &Attempt{Epoch: d.Highest, Index: t.Index, From: t.by, To: c.To}
+		if m.Unverified = (Handoff{}); t.Version >= Version5 && !d.Stopped {
+			m.Unverified = Handoff{d.Highest, t.by.Node}
+		}
 		if c.To.Site() != t.Site {
 			return nil
 		}
@@ -96,6 +99,9 @@ func (c Accept) apply(t *txn) error {
 		}
 		for i, m := range a.History.Moves {
 			a.History.Moves[i].Report, a.History.Moves[i].Following = t.kept(m.Report), m.Following && t.Guarded()
+			if t.Version < Version5 {
+				a.History.Moves[i].Unverified, a.History.Moves[i].Verified = Handoff{}, false
+			}
 		}
 		d.Highest, d.Attempt = a.Epoch, &a
 		return t.admit(d, a.Replicas)
@@ -172,6 +178,9 @@ func (c Close) apply(t *txn) error {
 				t.depart(d, a)
 			}
 		}
+		if c.Report != nil && c.Report.Checked {
+			d.changeUnverified(c.Epoch, (*Move).verify)
+		}
 		if m := d.Move(""); c.Report != nil && d.Epoch == c.Epoch && m != nil && m.Outcome == Arrived {
 			m.Report = t.kept(*c.Report)
 		} else if c.Report != nil && d.Epoch == c.Epoch && t.Guarded() {
@@ -186,7 +195,7 @@ func (t *txn) measureOvertaken(d *Desktop, r Report) {
 	for i := range slices.Backward(d.Moves) {
 		if m := &d.Moves[i]; m.Outcome == Arrived {
 			if !m.Report.measured() {
-				m.Report = r
+				m.Report = t.kept(r)
 				t.noteMove(d, ActionMeasured, m, m.By, "")
 			}
 			return

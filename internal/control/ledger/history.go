@@ -84,6 +84,10 @@ type Move struct {
 	Requested time.Time
 	Ended     time.Time
 	Report    Report
+
+	// A move that brought memory has one of these, unless it or its desktop has been at a site before protocol version 5.
+	Unverified Handoff `cbor:",omitzero"`
+	Verified   bool    `cbor:",omitempty"`
 }
 
 // Target returns the node that the move names, or else its site.
@@ -106,6 +110,9 @@ type Report struct {
 
 	// Whole is what a plain copy would have sent, and LastDelta what was left at the pause, before encoding.
 	Whole, LastDelta int64 `cbor:",omitempty"`
+
+	// Checked says that the source read all of the memory in the pause. A ledger keeps that as Move.Verified.
+	Checked bool `cbor:",omitempty"`
 
 	Time  Timeline `cbor:",omitzero"`
 	Curve Curve    `cbor:",omitempty"` // only for the latest keptCurves moves

@@ -22,7 +22,7 @@ type Timeline struct {
 
 // kept returns a report without what some of the site's nodes would drop.
 func (t *txn) kept(r Report) Report {
-	if t.Version < timelinesSince {
+	if r.Checked = false; t.Version < timelinesSince {
 		r.Time, r.Ahead = Timeline{}, 0
 	}
 	return r

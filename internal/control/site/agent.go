@@ -75,6 +75,7 @@ type Agent struct {
 	standing         *directory.Standing
 	steadiness       steadiness
 	mismatches       *mismatches
+	matches          *matches
 	outbox           *outbox.Outbox
 	survey           *survey // nil unless one is under way
 
@@ -92,6 +93,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.node = &port.Node{Membership: a, Self: cfg.Self, Roster: cfg.Roster, Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log}
 	a.outbox = outbox.New(a.node)
 	a.mismatches = &mismatches{node: a.node, sites: a.outbox, own: outbox.NewOwn(a.node)}
+	a.matches = &matches{node: a.node, auditing: map[string]int{}}
 	a.uplink.Store(new(ledger.Uplink))
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
@@ -224,6 +226,7 @@ func (a *Agent) changed(names []string) {
 		}
 		a.runTask(name)
 		a.outbox.Post("desktop "+name, func() []outbox.Letter { return lettersOf(a.ledger.Desktop(name)) })
+		a.outbox.Post("matches of "+name, func() []outbox.Letter { return a.matches.letters(name) })
 		a.guard.FollowDesktop(record)
 		a.cfg.Changed(record)
 	}

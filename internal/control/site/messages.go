@@ -26,6 +26,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
 	37: handoff.Doubt{}, 38: handoff.Cede{},
 
+	150: AskMatch{}, 151: Matched{},
+
 	40: Heartbeat{}, 41: Read{}, 42: Reading{}, 43: directory.Lost{}, 44: Sound{}, 45: Sounding{}, 46: Sounded{}, 47: Chime{}, 48: health.Ping{}, 49: health.Pong{},
 
 	50: directory.Claim{}, 51: directory.Taken{}, 52: directory.Notice{}, 53: directory.Noticed{}, 54: directory.Locate{}, 55: directory.Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},

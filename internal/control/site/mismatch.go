@@ -70,7 +70,16 @@ func (m *mismatches) came(msg Mismatch) {
 			m.node.Send(msg.From, MismatchHeard{msg.Mismatch})
 		}
 	}
+	reboot, needed := state.RebootFor(msg.Mismatch)
 	switch rec := state.Desktop(msg.Name); {
+	case needed && rec.Host.Node == m.node.Self.Node:
+		port.ProposeOnce(m.node, reboot, func(err error) {
+			if err == nil {
+				port.ProposeOnce(m.node, msg.Mismatch, confirm)
+			}
+		})
+	case needed:
+		m.node.Send(rec.Host.Node, msg)
 	case rec.Presence == ledger.Resident:
 		port.ProposeOnce(m.node, msg.Mismatch, confirm)
 	case state.Exists(rec):

@@ -18,7 +18,7 @@ type Tracker interface {
 	// for a guest that has never run, once the daemon has filled its memory, and not for a freeze.
 	Reset() error
 
-	// Wrote declares whole pages that the daemon has written or zeroed since Reset,
-	// so that Scan does not take them for the guest's.
+	// Wrote declares whole pages that the daemon has written, zeroed or found changed since Reset,
+	// so that Visit reads them as they are, and Scan need not report them.
 	Wrote(first page.Number, content []byte)
 }

@@ -29,9 +29,11 @@ type Machine struct {
 
 	holders sync.RWMutex // read-held to keep the guest open
 
-	mu   sync.Mutex
-	tree *hashtree.Tree // as of the last scan; nil when any page may differ
+	mu     sync.Mutex
+	tree   *hashtree.Tree // as of the last scan; nil when any page may differ
+	prints prints         // of the pages in tree
 
+	suspects   suspects
 	scanned    scanned
 	requests   requests
 	retirement retirement
@@ -51,22 +53,23 @@ func inMemory(h page.Hash) page.Hash {
 }
 
 // Scan returns the hashes of the memory, at a cost that follows what the guest has written since the last Scan.
-// They are exact if the guest is still. Otherwise, any page that they have wrong is put right by a later Scan.
+// They are exact if the guest is still, and the tracker has missed nothing or Check has found it. A page that is being written is put right by a later Scan.
 func (m *Machine) Scan() (*hashtree.Tree, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	tree := m.tree
 	m.tree = nil
 	m.scanned.replace(hashed{})
-	dirty, err := m.Tracker().Scan()
+	dirty, err := m.written()
 	switch {
 	case err != nil:
 	case tree == nil:
-		tree, err = m.hashAll(m.Tracker().Visit)
+		m.prints = make(prints, m.Memory().Pages())
+		tree, err = m.hashAll(m.prints, m.Tracker().Visit)
 	case m.scanned.takes(len(dirty)):
 		err = m.hashAndKeep(tree, dirty)
 	default:
-		err = hashInto(tree, dirty, m.Tracker().Visit)
+		err = hashInto(tree, m.prints, dirty, m.Tracker().Visit)
 	}
 	if err != nil {
 		return nil, err
@@ -81,7 +84,7 @@ func (m *Machine) KeepScanned(on bool) { m.scanned.want(on) }
 func (m *Machine) hashAndKeep(tree *hashtree.Tree, numbers []page.Number) error {
 	p := hashed{numbers, make([]page.Hash, len(numbers)), page.Borrow(len(numbers))}
 	if err := parallel.Chunks(len(numbers), hashChunk, func(from, to int) error {
-		return m.copyAndHash(numbers[from:to], p.hashes[from:to], p.content[from*page.Size:to*page.Size])
+		return m.copyAndHash(m.prints, numbers[from:to], p.hashes[from:to], p.content[from*page.Size:to*page.Size])
 	}); err != nil {
 		return err
 	}
@@ -96,7 +99,7 @@ func (m *Machine) hashAndKeep(tree *hashtree.Tree, numbers []page.Number) error 
 func (m *Machine) ReadHashed(numbers []page.Number, hashes []page.Hash, buf []byte) error {
 	for i, n := range numbers {
 		if dst := page.At(buf, i); !m.scanned.read(n, dst, &hashes[i]) {
-			if err := m.copyAndHash(numbers[i:i+1], hashes[i:i+1], dst); err != nil {
+			if err := m.copyAndHash(nil, numbers[i:i+1], hashes[i:i+1], dst); err != nil {
 				return err
 			}
 		}
@@ -110,18 +113,18 @@ func (m *Machine) Read(numbers []page.Number, buf []byte) error {
 }
 
 // copyAndHash hashes the copies, since the guest may go on writing.
-func (m *Machine) copyAndHash(numbers []page.Number, hashes []page.Hash, buf []byte) error {
+func (m *Machine) copyAndHash(p prints, numbers []page.Number, hashes []page.Hash, buf []byte) error {
 	err := m.Read(numbers, buf)
-	for i := range numbers {
-		hashes[i] = Sum(page.At(buf, i))
+	for i, n := range numbers {
+		hashes[i] = p.sum(n, page.At(buf, i))
 	}
 	return err
 }
 
 // Audit hashes the whole memory as it is, trusting no tracker and no earlier hash.
-func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(m.Memory().Visit) }
+func (m *Machine) Audit() (*hashtree.Tree, error) { return m.hashAll(nil, m.Memory().Visit) }
 
-func (m *Machine) hashAll(visit visitor) (*hashtree.Tree, error) {
+func (m *Machine) hashAll(p prints, visit visitor) (*hashtree.Tree, error) {
 	numbers, err := m.Memory().Data()
 	if err != nil {
 		return nil, err
@@ -129,7 +132,7 @@ func (m *Machine) hashAll(visit visitor) (*hashtree.Tree, error) {
 	tree := hashtree.New(m.Memory().Pages())
 	for some := range slices.Chunk(numbers, hashPiece) {
 		piece := pace.Begin()
-		err := hashInto(tree, some, visit)
+		err := hashInto(tree, p, some, visit)
 		if piece.End(); err != nil {
 			return nil, err
 		}
@@ -145,7 +148,8 @@ func (m *Machine) Settle() error {
 	if err := m.Tracker().Reset(); err != nil {
 		return err
 	}
-	tree, err := m.Audit()
+	m.prints = make(prints, m.Memory().Pages())
+	tree, err := m.hashAll(m.prints, m.Memory().Visit)
 	if err == nil {
 		m.tree = tree
 	}
@@ -155,7 +159,7 @@ func (m *Machine) Settle() error {
 // Fill writes pages, given ascending with their content end to end, into a guest that has never run.
 // Once it has settled, they are read back and hashed.
 func (m *Machine) Fill(numbers []page.Number, buf []byte) error {
-	return m.fill(numbers, buf, func() error { return hashInto(m.tree, numbers, m.Memory().Visit) })
+	return m.fill(numbers, buf, func() error { return hashInto(m.tree, m.prints, numbers, m.Memory().Visit) })
 }
 
 // FillHashed is Fill for content that the caller has just hashed. What is read back is compared with that, which costs far less than hashing it.
@@ -163,9 +167,10 @@ func (m *Machine) FillHashed(numbers []page.Number, hashes []page.Hash, buf []by
 	return m.fill(numbers, buf, func() error {
 		return visitPages(numbers, m.Memory().Visit, func(i int, back []byte) {
 			if bytes.Equal(back, page.At(buf, i)) {
+				m.prints[numbers[i]].Store(fingerprint(page.At(buf, i)))
 				m.tree.Set(numbers[i], inMemory(hashes[i]))
 			} else {
-				m.tree.Set(numbers[i], Sum(back))
+				m.tree.Set(numbers[i], m.prints.sum(numbers[i], back))
 			}
 		})
 	})
@@ -241,11 +246,10 @@ func visitPages(numbers []page.Number, visit visitor, use func(i int, content []
 	return nil
 }
 
-// hashInto hashes pages where they lie. A copy would first wait for RAM, which the hash does while it works.
-func hashInto(tree *hashtree.Tree, numbers []page.Number, visit visitor) error {
+func hashInto(tree *hashtree.Tree, p prints, numbers []page.Number, visit visitor) error {
 	hashes := make([]page.Hash, len(numbers))
 	err := parallel.Chunks(len(numbers), hashChunk, func(from, to int) error {
-		return visitPages(numbers[from:to], visit, func(i int, content []byte) { hashes[from+i] = Sum(content) })
+		return visitPages(numbers[from:to], visit, func(i int, content []byte) { hashes[from+i] = p.sum(numbers[from+i], content) })
 	})
 	for i, n := range numbers {
 		tree.Set(n, hashes[i])

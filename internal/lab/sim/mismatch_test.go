@@ -79,3 +79,40 @@ func TestAMismatchEndsWithItsDesktop(t *testing.T) {
 		require.Zero(s, s.report(found, func() {}))
 	})
 }
+
+func TestAMismatchRebootsADesktopAtASiteInVersion3(t *testing.T) {
+	playOn(t, config{sites: []int{3, 3, 3}, failoverAfter: shortFailover, version: ledger.GuardedSince}, *plays, func(s stage) {
+		found := s.missWrite()
+		require.Equal(s, ledger.GuardedSince, s.node("b/1").daemon.agent.State().Version)
+		require.Equal(s, 1, s.report(found, func() {}))
+		require.NotNil(s, s.record("b/1").Mismatched(time.Time{}))
+	})
+}
+
+func TestAMoveIsUnverifiedUntilItsSourceHasAMatchWhereverTheDesktopGoes(t *testing.T) {
+	play(t, func(s stage) {
+		d, audited := s.node("a/1").daemon, func() {}
+		d.post(func() { audited = d.agent.Auditing(s.d.name) })
+		s.unchecked = true
+		asks := lose[site.AskMatch](s) // or the world would not come to rest
+		move, boots := s.missWrite(), s.d.boots
+		s.tour("c")
+		s.rest()
+		asks.stop()
+		s.until("the second source has said that it cannot tell", 2*soon, func() bool { return s.record("c/1").Move("").Unverified.From == "" })
+		s.run(soon)
+		require.Len(s, s.record("c/1").UnverifiedMoves(), 2)
+		d.post(func() {
+			d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch})
+			audited()
+		})
+		s.until("the first move is verified", 2*soon, func() bool { return s.record("c/1").Move(move.MoveID).Verified })
+		require.Len(s, s.record("c/1").UnverifiedMoves(), 1)
+		require.Equal(s, boots, s.d.boots, "silence has rebooted it")
+
+		s.d.running().crash()
+		s.failsOver("c")
+		s.rest()
+		require.Empty(s, s.record("c/1").UnverifiedMoves(), "its memory is new")
+	})
+}

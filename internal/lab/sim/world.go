@@ -38,6 +38,7 @@ type config struct {
 
 type world struct {
 	remaining func(name string) (int64, bool) // what each move says that it has yet to send; may be nil
+	unchecked bool                            // no pause has room to read all of the memory
 
 	config
 	rand   *rand.Rand

@@ -246,6 +246,10 @@ func (r *run) study(ctx context.Context) error {
 	if err := r.rescan(); err != nil {
 		return err
 	}
+	took, err := r.source.Guest().Check(ctx, false)
+	if p.Size, p.Check = r.source.Record.Spec.MemoryBytes, took; err != nil {
+		return err
+	}
 	bytes, err := r.price(ctx, protocol.Disk, slices.Clone(written))
 	p.DiskCost = float64(bytes) / float64(max(len(written), 1))
 	return err

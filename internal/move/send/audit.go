@@ -6,7 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
-// audit follows a move away. It hashes the paused memory in full, since the tree that the cutover checked misses what the tracker missed.
+// audit follows a move away. It hashes the paused memory in full, since the pause may have had no room for a check.
 // If the two differ, the guest stays sealed until the site has taken on telling the desktop's.
 func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash) (*hashtree.Tree, error) {
 	actual, err := guest.Audit()
@@ -15,6 +15,9 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 	}
 	if err == nil {
 		full.settle(new(actual.Root()))
+	}
+	if err == nil && actual.Root() == seal.Memory {
+		m.cfg.Site.Do(func() { m.cfg.Site.Agent.ReportMatch(ledger.Match{Name: seal.Name, ID: seal.ID, Epoch: seal.Epoch}) })
 	}
 	if err == nil && actual.Root() != seal.Memory {
 		m.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", seal.Name, "move", seal.MoveID)
@@ -28,25 +31,46 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 	return actual, err
 }
 
+// auditing keeps the agent from saying that it cannot vouch for a move of the desktop, until done is called.
+func (m *Mover) auditing(name string) (done func()) {
+	end := func() {}
+	m.cfg.Site.Do(func() { end = m.cfg.Site.Agent.Auditing(name) })
+	return func() {
+		if m.ctx.Err() == nil { // or else the next daemon may yet make the audit
+			m.cfg.Site.Do(end)
+		}
+	}
+}
+
 // ResumeAudits makes those that an earlier daemon left undone. It is called before the agent starts, which kills such guests.
 func (m *Mover) ResumeAudits() {
 	for _, guest := range m.cfg.Machines.Sealed() {
-		seal, _ := guest.Sealed()
-		release, ok := guest.Hold()
-		if !ok {
-			continue
-		}
-		full, from := m.hashes.expect(seal.Name, seal.MoveID), guest.Epoch()
-		m.running.Go(func() {
-			defer release()
-			defer full.settle(nil)
-			record, err := m.cfg.Site.Until(m.ctx, seal.Name, func(d *ledger.Desktop) bool { return d.Closed(seal.Epoch) })
-			if err != nil || record.Presence == ledger.Resident && record.Epoch == from {
-				return
-			}
-			if _, err := m.audit(guest, seal, full); err != nil {
-				m.cfg.Log.Error("cannot audit the memory that the desktop left", "desktop", seal.Name, "error", err)
-			}
-		})
+		m.ResumeAudit(guest)
 	}
+}
+
+// ResumeAudit does so for one guest, if it is sealed. It is called before the agent is given that.
+func (m *Mover) ResumeAudit(guest *machine.Machine) {
+	seal, sealed := guest.Sealed()
+	if !sealed {
+		return
+	}
+	release, ok := guest.Hold()
+	if !ok {
+		return
+	}
+	full, from := m.hashes.expect(seal.Name, seal.MoveID), guest.Epoch()
+	done := m.auditing(seal.Name)
+	m.running.Go(func() {
+		defer release()
+		defer done()
+		defer full.settle(nil)
+		record, err := m.cfg.Site.Until(m.ctx, seal.Name, func(d *ledger.Desktop) bool { return d.Closed(seal.Epoch) })
+		if err != nil || record.Presence == ledger.Resident && record.Epoch == from {
+			return
+		}
+		if _, err := m.audit(guest, seal, full); err != nil {
+			m.cfg.Log.Error("cannot audit the memory that the desktop left", "desktop", seal.Name, "error", err)
+		}
+	})
 }

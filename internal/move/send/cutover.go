@@ -96,6 +96,7 @@ func (m *migration) freeze() error {
 		m.putOff(err)
 		return err
 	}
+	m.checker.rest()
 	if s.mover.cfg.Site.Do(func() { paused = a.departure.Pause(m.policy.Path.MinRTT) }); !paused {
 		a.over()
 		return nil
@@ -124,6 +125,8 @@ func (m *migration) freeze() error {
 func (m *migration) sendLastDelta(took *move.Laps) (shipment, error) {
 	defer pace.Urgent()()
 	s := m.transfer.sender
+	m.checked = m.checkStill()
+	took.Lap("check")
 	if err := s.mirror.Scan(true); err != nil {
 		return shipment{}, err
 	}
@@ -141,7 +144,7 @@ func (m *migration) seal(pages int) *protocol.Seal {
 	seal, trees := &protocol.Seal{Epoch: m.attempt.epoch, Report: s.report()}, s.mirror.Scanned()
 	seal.Report.LastDelta = int64(pages) * page.Size
 	if seal.Report.Source.Disk = trees[protocol.Disk].Root(); s.source.Guest() != nil {
-		seal.Report.Source.Memory = trees[protocol.Memory].Root()
+		seal.Report.Source.Memory, seal.Report.Checked = trees[protocol.Memory].Root(), m.checked
 		record := s.source.Record
 		m.sealed = machine.Seal{Name: record.Name, ID: record.Spec.ID, MoveID: m.transfer.goal.move, Epoch: seal.Epoch, Memory: seal.Report.Source.Memory}
 		s.source.Guest().Seal(m.sealed)

@@ -25,6 +25,8 @@ type migration struct {
 	busy     time.Duration // with the last sprint
 	scan     time.Duration // that the last took
 	sealed   machine.Seal  // at the last pause
+	checked  bool          // all of the memory was read in it
+	checker  *checker      // while it is driven
 }
 
 // run returns nil once the desktop has moved. While it waits for a session, it returns errReplan if turn ends or the next look comes.
@@ -51,6 +53,9 @@ func (m *migration) run(ctx, turn context.Context) error {
 	defer s.source.Hurry(false)
 	full := s.mover.hashes.expect(s.source.Record.Name, t.goal.move)
 	defer full.settle(nil)
+	defer s.mover.auditing(s.source.Record.Name)()
+	m.checker = &checker{first: make(chan struct{})}
+	defer m.checker.running.Wait()
 	if err := m.drive(ctx); err != nil {
 		return err
 	}
@@ -108,6 +113,7 @@ func (m *migration) drive(ctx context.Context) error {
 	t := m.transfer
 	stopGauge := sync.OnceFunc(m.watch())
 	defer stopGauge()
+	defer m.checker.rest()
 	for err := m.observe(); ; {
 		if err == nil {
 			err = m.act(stopGauge)
@@ -194,13 +200,14 @@ func (m *migration) round() error {
 			return err
 		}
 	}
-	loaded := t.session.Loaded()
-	if m.policy.Loaded {
-		loaded = nil
+	m.startChecks()
+	awaited := m.awaited()
+	if awaited == nil && !m.policy.Loaded {
+		return context.Cause(ctx)
 	}
 	select {
 	case <-time.After(time.Until(m.policy.NextRound(t.loading))):
-	case <-loaded:
+	case <-awaited:
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)
@@ -213,6 +220,8 @@ func (m *migration) observe() error {
 	if err != nil {
 		return err
 	}
+	m.startChecks()
+	m.policy.Checked(t.sender.source.Record.Spec.MemoryBytes, time.Duration(m.checker.took.Load()))
 	o := m.outlook(path)
 	m.policy.Observe(o)
 	t.sender.tracker.update(func(p *Progress) {
@@ -228,7 +237,7 @@ func (m *migration) outlook(path policy.Path) policy.Outlook {
 	queued := t.flow.Queued()
 	o := policy.Outlook{
 		At: t.plan.made, Pages: t.plan.lacking, Bytes: t.plan.bytes() + t.plan.later, Path: path, Link: t.flow.Status(), Busy: m.busy,
-		Loaded: chans.Closed(t.session.Loaded()) || t.sender.source.Guest() == nil,
+		Loaded: m.awaited() == nil,
 		Early:  !t.loading, Scan: m.scan, Queued: queued.Near + queued.Far,
 	}
 	o.Echo, o.Answered = t.session.Echo()

@@ -1,0 +1,85 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/outbox"
+	"github.com/driftdesk/driftdesk/internal/control/port"
+)
+
+// Whichever site has a desktop asks the sources of its unverified moves, until they answer.
+
+// keptMatches is some days of a busy node's moves.
+const keptMatches = 4096
+
+type (
+	// AskMatch goes to any node of the source's site, which passes it on. It has no answer while an audit may yet give one.
+	AskMatch struct {
+		ledger.Match
+		Source, From cluster.Node
+	}
+
+	// Matched is that answer.
+	Matched struct {
+		ledger.Match
+		Unknown bool
+	}
+)
+
+type matches struct {
+	node     *port.Node
+	found    []ledger.Match // by this daemon, oldest first
+	auditing map[string]int // by desktop
+}
+
+// Auditing says that a move of the desktop may come to ReportMatch or ReportMismatch, until done is called.
+func (a *Agent) Auditing(name string) (done func()) {
+	auditing := a.matches.auditing
+	auditing[name]++
+	return func() {
+		if auditing[name]--; auditing[name] == 0 {
+			delete(auditing, name)
+		}
+	}
+}
+
+// ReportMatch has this node vouch for the memory of a move that has left it.
+func (a *Agent) ReportMatch(c ledger.Match) {
+	m := a.matches
+	m.found = append(m.found[max(len(m.found)+1-keptMatches, 0):], c)
+}
+
+func (m *matches) letters(name string) (letters []outbox.Letter) {
+	state := m.node.State()
+	rec := state.Desktop(name)
+	for _, move := range rec.UnverifiedMoves() {
+		c, source := ledger.Match{Name: name, ID: rec.Spec.ID, Epoch: move.Unverified.Epoch}, move.Unverified.From
+		if source != "" && !state.Vanished(source.Site()) {
+			letters = append(letters, outbox.Letter{To: source.Site(), About: c, Message: AskMatch{c, source, m.node.Self.Node}})
+		}
+	}
+	return letters
+}
+
+// receive is told how many processes have yet to answer this daemon, since any may be owed an audit.
+func (m *matches) receive(msg any, stragglers int) {
+	switch msg := msg.(type) {
+	case AskMatch:
+		switch here, health := msg.Source == m.node.Self.Node, m.node.State().Nodes[msg.Source].Health; {
+		case !here && health != ledger.Lost && health != ledger.Absent:
+			m.node.Send(msg.Source, msg)
+		case slices.Contains(m.found, msg.Match):
+			m.node.Send(msg.From, Matched{Match: msg.Match})
+		case m.auditing[msg.Name] == 0 && stragglers == 0:
+			m.node.Send(msg.From, Matched{Match: msg.Match, Unknown: true})
+		}
+	case Matched:
+		if msg.Unknown {
+			port.ProposeOnce(m.node, ledger.MatchUnknown(msg.Match), nil)
+		} else {
+			port.ProposeOnce(m.node, msg.Match, nil)
+		}
+	}
+}
