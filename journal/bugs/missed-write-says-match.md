@@ -12,4 +12,4 @@ At first `driftdesk move` returned before the hash was done, and so still printe
 
 **Cost.** `move` and `move watch` end later by the hash, or by 3 s if the source is silent. A ledger command of protocol version 3. The desktop ran on, and a restart could lose the news: see [wrong-memory-runs-on](wrong-memory-runs-on.md).
 
-**Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestAMoveSaysThatItsChecksumsMatchOnlyAfterTheFullHash` in lab/e2e.
+**Test.** `TestAMoveWhoseTrackerMissedAWriteSaysSo` and `TestAMoveThatWasCheckedInItsPauseNeedsNoMoreFromItsSource` in lab/e2e.

@@ -21,7 +21,7 @@
 
 Holding the desktop's writes until the hash is done would make it exact. For 8 GiB that is 6 core-seconds of every move, against a freeze of 500 ms.
 
-**What is left.** The desktop runs for the time of the hash and a round trip, or until a partition ends, for which the source's site has an alarm. If the source's machine fails before the hash is done, or its daemon twice, or the process is too slow to answer the next daemon as it starts, nothing can tell any more.
+**What was left**, until [wrong-memory-until-audit](wrong-memory-until-audit.md) and [wrong-memory-for-good](wrong-memory-for-good.md). The desktop runs for the time of the hash and a round trip, or until a partition ends, for which the source's site has an alarm. If the source's machine fails before the hash is done, or its daemon twice, or the process is too slow to answer the next daemon as it starts, nothing can tell any more.
 Rebooting then as a precaution would turn one ordinary crash into reboots at another site, against a fault that has never been seen.
 
 **Cost.** A source's process, and the seal on its replica, last longer by the hash. A move that matches still writes nothing more to any ledger.

@@ -2625,7 +2625,7 @@ type Move struct {
 	Punctuality Punctuality `protobuf:"varint,43,opt,name=punctuality,proto3,enum=driftdesk.v1.Punctuality" json:"punctuality,omitempty"`
 	// With CUTOVER: the source has not heard the outcome. The move may have arrived, and its destination may have said so.
 	InDoubt bool `protobuf:"varint,45,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// The source's checksum of the memory is that of its full hash, which trusts no tracker. Only the command line sets it, from GetFullHash.
+	// The source's checksum stands for all of the memory, read with no trust in a tracker. The command line also sets it from GetFullHash.
 	FullyHashed   bool `protobuf:"varint,46,opt,name=fully_hashed,json=fullyHashed,proto3" json:"fully_hashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

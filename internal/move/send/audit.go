@@ -27,7 +27,9 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 			return nil, err // the daemon is ending, and the next one starts again
 		}
 	}
-	guest.Audited()
+	if m.ctx.Err() == nil { // or else nobody may have asked for a match yet
+		guest.Audited()
+	}
 	return actual, err
 }
 
