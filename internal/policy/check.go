@@ -5,7 +5,7 @@ import "time"
 // A check reads all of a desktop's memory, and finds what its dirty-page tracker has missed.
 // Only one in the pause makes the cutover's checksums exact. A move that has none there arrives unverified.
 const (
-	// smallMemory is the most that is checked in the pause whatever the forecast says. It takes one core about 20 ms.
+	// smallMemory is the most that is checked in the pause whatever the forecast says. It takes one core 20 to 50 ms.
 	smallMemory = 256 << 20
 
 	// longestCheck is the most that a larger memory's may add to a freeze.
