@@ -170,6 +170,23 @@ func (c *Conn) CloseWrite() error {
 	return c.TCPConn.CloseWrite()
 }
 
+// Flush waits until the other end has all that was written, or the connection has ended. Nothing may be written after it.
+func (c *Conn) Flush() {
+	const pollEvery = 20 * time.Millisecond
+	c.endpoint.SocketOptions().SetSendBufferSize(1, true) // so that it is writable only when it is empty, which gVisor does not tell otherwise
+	for ; ; time.Sleep(pollEvery) {
+		switch tcp.EndpointState(c.endpoint.State()) {
+		case tcp.StateFinWait1, tcp.StateClosing, tcp.StateLastAck:
+		case tcp.StateEstablished, tcp.StateCloseWait:
+			if !c.ended.Load() && c.endpoint.Readiness(waiter.WritableEvents) != 0 { // or its FIN has yet to be sent
+				return
+			}
+		default:
+			return
+		}
+	}
+}
+
 // Watch returns a Relay's Lost, which works until stop is called.
 func (c *Conn) Watch() (_ <-chan error, stop func()) {
 	lost := make(chan error, 1)

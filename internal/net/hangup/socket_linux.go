@@ -10,27 +10,39 @@ import (
 
 // Seen reports whether a socket can carry nothing more in either direction. What has arrived may still be unread.
 // It is false for a connection that is not a socket.
-func Seen(conn net.Conn) (gone bool) {
-	socket, ok := conn.(syscall.Conn)
+func Seen(conn net.Conn) bool { return poll(conn)&unix.POLLHUP != 0 }
+
+// Ended reports whether the other end has ended its data, of which some may still be unread.
+func Ended(conn net.Conn) bool { return poll(conn)&unix.POLLRDHUP != 0 }
+
+// Queued reports whether a connection waits to be accepted.
+func Queued(listener net.Listener) bool { return poll(listener)&unix.POLLIN != 0 }
+
+// poll returns the events of a socket, and none for anything else.
+func poll(of any) int16 {
+	socket, ok := of.(syscall.Conn)
 	if !ok {
-		return false
+		return 0
 	}
+	state := []unix.PollFd{{Events: unix.POLLIN | unix.POLLRDHUP}}
 	raw, err := socket.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(fd uintptr) {
-			state := []unix.PollFd{{Fd: int32(fd)}}
+			state[0].Fd = int32(fd)
 			for _, err := unix.Poll(state, 0); errors.Is(err, unix.EINTR); {
 				_, err = unix.Poll(state, 0)
 			}
-			gone = state[0].Revents&unix.POLLHUP != 0
 		})
 	}
-	return gone || err != nil // this end has closed it
+	if err != nil { // this end has closed it
+		return unix.POLLHUP
+	}
+	return state[0].Revents
 }
 
-// Unread reports whether input waits in a socket.
-func Unread(conn net.Conn) bool {
-	return query(conn, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }) > 0
+// Unread returns how many bytes of input wait in a socket.
+func Unread(conn net.Conn) int {
+	return query(conn, func(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) })
 }
 
 // WasReset reports whether the other end has reset the connection before it ended its data. No later call or read is told so.

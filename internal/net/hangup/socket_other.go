@@ -9,8 +9,14 @@ import "net"
 // Seen is false.
 func Seen(net.Conn) bool { return false }
 
-// Unread is false.
-func Unread(net.Conn) bool { return false }
+// Ended is false.
+func Ended(net.Conn) bool { return false }
+
+// Queued is false.
+func Queued(net.Listener) bool { return false }
+
+// Unread is zero.
+func Unread(net.Conn) int { return 0 }
 
 // WasReset is false.
 func WasReset(net.Conn) bool { return false }

@@ -19,6 +19,9 @@ type armed interface {
 	// gone reports whether the client is known to have closed its socket, and not just its own half.
 	gone() bool
 
+	// readable reports whether Read would return at once.
+	readable() bool
+
 	socket() net.Conn
 }
 
@@ -46,6 +49,8 @@ func (c armedTCP) rearm() { c.linger(0) }
 
 // gone relies on keep-alives, which the client's kernel answers with a reset about a minute after a close.
 func (c armedTCP) gone() bool { return hangup.Seen(c.Conn) }
+
+func (c armedTCP) readable() bool { return hangup.Unread(c.Conn) > 0 || hangup.Ended(c.Conn) }
 
 func (c armedTCP) socket() net.Conn { return c.Conn }
 

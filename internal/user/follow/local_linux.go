@@ -96,6 +96,12 @@ func (c *armedUnix) complete() {
 
 func (c *armedUnix) gone() bool { return hangup.Seen(c.UnixConn) }
 
+func (c *armedUnix) readable() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return hangup.Unread(c.UnixConn) > c.held || hangup.Ended(c.UnixConn)
+}
+
 func (c *armedUnix) socket() net.Conn { return c.UnixConn }
 
 // rearm has nothing to do: the client's next write fails.

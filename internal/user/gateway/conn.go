@@ -13,7 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
-// Dial connects to a service. The connection also has CloseWrite() error. After a reboot, Dial reaches the new boot.
+// Dial connects to a service. The connection also has CloseWrite() error and Flush() error. After a reboot, Dial reaches the new boot.
 func (c *Client) Dial(ctx context.Context, service string) (net.Conn, error) {
 	k, err := c.askFor(ctx, service)
 	if errors.Is(err, ErrFull) {
@@ -125,6 +125,9 @@ func (k *conn) Write(p []byte) (n int, err error) {
 	})
 	return n, err
 }
+
+// Flush waits until the desktop has all that was written, or the connection has ended.
+func (k *conn) Flush() error { return k.await(&k.writing, k.pipe.Flushed) }
 
 // CloseWrite ends the service's input. The connection can still be read.
 func (k *conn) CloseWrite() error { return k.change(k.pipe.CloseWrite) }

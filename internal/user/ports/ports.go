@@ -49,7 +49,7 @@ func NewDialer(dial func(ctx context.Context, service string) (net.Conn, error))
 	return d
 }
 
-// Dial connects to a port, and waits if the guest is not running. The connection also has CloseWrite() error.
+// Dial connects to a port, and waits if the guest is not running. The connection also has CloseWrite() error and Flush() error.
 // When the desktop's session ends, as at a reboot, its calls fail with that session's error.
 func (d *Dialer) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -223,6 +223,12 @@ func (c conn) Read(p []byte) (int, error) {
 func (c conn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	return n, c.explain(err)
+}
+
+// Flush waits until the guest has all that was written, or the connection has ended.
+func (c conn) Flush() error {
+	c.Conn.Flush()
+	return context.Cause(c.attachment.life)
 }
 
 func (c conn) explain(err error) error {

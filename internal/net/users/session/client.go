@@ -22,6 +22,8 @@ type Client struct {
 	dialed uint64
 	ready  []*Pipe // with a frame to write
 
+	flushing []*Pipe // that wait for an acknowledgement
+
 	boot          cluster.Epoch // the latest that has been heard from
 	reboots       int
 	heard, pinged clock.Time
@@ -127,6 +129,11 @@ func (c *Client) Receive(now clock.Time, packet []byte) {
 	case h.purpose == carry:
 		c.heard = now
 		c.stream.Receive(now, body, c.take)
+		for _, p := range c.flushing {
+			p.flushing = false
+			p.changed()
+		}
+		c.flushing = nil
 	}
 }
 

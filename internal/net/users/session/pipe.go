@@ -35,6 +35,9 @@ type Pipe struct {
 	credit        int // for output
 	owed          int // input that has been read, for which the desktop has no credit yet
 
+	sentTo   uint64 // the end of its latest data in the client's stream
+	flushing bool   // in client.flushing
+
 	short, toldMore bool // the last Write left some over, and the last data frame said that more waits
 
 	asked, accepted bool
@@ -79,6 +82,23 @@ func (p *Pipe) Write(b []byte) (int, error) {
 	p.enqueue()
 	p.short = len(b) > pipeOutput-p.output.Len()
 	return p.output.Write(b[:min(len(b), pipeOutput-p.output.Len())])
+}
+
+// Flushed reports whether the desktop has all that was written, or has closed the connection and so wants no more, or else why it never will.
+func (p *Pipe) Flushed() (bool, error) {
+	switch {
+	case errors.Is(p.err, io.EOF):
+		return true, nil
+	case p.closing:
+		return false, net.ErrClosed
+	case p.err != nil:
+		return false, p.err
+	case p.output.Len() == 0 && p.client.state.Acked >= p.sentTo:
+		return true, nil
+	case !p.flushing:
+		p.flushing, p.client.flushing = true, append(p.client.flushing, p)
+	}
+	return false, nil
 }
 
 // CloseWrite ends the service's input, after what has been written.
@@ -174,6 +194,7 @@ func (p *Pipe) writeOutput(s *stream.Stream) {
 		left, p.credit = left-len(f.data), p.credit-len(f.data)
 	}
 	if p.credit != before {
+		p.sentTo = p.client.state.Written
 		p.changed()
 	}
 }

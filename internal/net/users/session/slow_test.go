@@ -47,6 +47,27 @@ func TestASlowServiceGetsAllThatWasWrittenBeforeAClose(t *testing.T) {
 	}
 }
 
+func TestAPipeIsFlushedOnlyOnceTheDesktopHasItsOutput(t *testing.T) {
+	r := newRig(t, 1, mib)
+	p := r.mustDial(r.client(), "drip")
+	var flushed bool
+	var err error
+	p.changed = func() { flushed, err = p.Flushed() }
+	writeUnheard := func() {
+		r.desktop.paused = true
+		r.write(p, []byte("typed"))
+		r.run(time.Second)
+		require.False(t, flushed)
+	}
+	writeUnheard()
+	r.desktop.paused = false
+	r.until("it is told of the acknowledgement", func() bool { return flushed })
+	writeUnheard()
+	r.reboot()
+	r.until("it is told of the reboot", func() bool { return err != nil })
+	require.ErrorIs(t, err, ErrRebooted)
+}
+
 func TestInputThatNobodyTakesKeepsNoPlaceForEver(t *testing.T) {
 	r := newRig(t, 1, mib)
 	p := r.mustDial(r.client(), "drip")

@@ -1,0 +1,92 @@
+package follow
+
+import (
+	"context"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stopped serves a listener whose ending has begun before any client is accepted.
+func stopped(t *testing.T, listener net.Listener, grace time.Duration, dial dialer) <-chan error {
+	end, release := newEnding(t.Context(), nil, grace)
+	t.Cleanup(release)
+	end.begin()
+	served := make(chan error, 1)
+	go func() { served <- new(Session).serve(end, listener, dial) }()
+	return served
+}
+
+func dialing(remote net.Conn) dialer {
+	return func(context.Context, armed) (net.Conn, error) { return remote, nil }
+}
+
+func dialInVain(ctx context.Context, _ armed) (net.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// An unacknowledged takes any input, of which none arrives.
+type unacknowledged struct{ net.Conn }
+
+func (unacknowledged) Write(p []byte) (int, error) { return len(p), nil }
+
+func (u unacknowledged) Flush() error {
+	_, err := u.Conn.Write([]byte{0})
+	return err
+}
+
+func TestAStopDeliversWhatClientsHaveSent(t *testing.T) {
+	for _, closes := range []bool{true, false} {
+		listener, client := listenAndDial(t)
+		_, err := io.WriteString(client, "request")
+		require.NoError(t, err)
+		if closes {
+			require.NoError(t, client.Close())
+		}
+		remote, service := net.Pipe()
+		served := stopped(t, listener, time.Hour, dialing(closesAsASocket{remote}))
+		got, err := io.ReadAll(service)
+		require.NoError(t, err)
+		require.Equal(t, "request", string(got))
+		require.NoError(t, <-served)
+		if _, err = io.ReadAll(client); !closes {
+			require.ErrorIs(t, err, syscall.ECONNRESET, "it has had no answer")
+		}
+	}
+}
+
+// A closesAsASocket is a pipe that fails as a connection does that this end has closed.
+type closesAsASocket struct{ net.Conn }
+
+func (c closesAsASocket) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		err = net.ErrClosed
+	}
+	return n, err
+}
+
+func TestAStopFailsIfInputHasNotArrived(t *testing.T) {
+	unread, _ := net.Pipe()
+	inFlight, _ := net.Pipe()
+	for name, dial := range map[string]dialer{"no answer": dialInVain, "no room": dialing(unread), "in flight": dialing(unacknowledged{inFlight})} {
+		listener, client := listenAndDial(t)
+		_, err := io.WriteString(client, "request")
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+		require.ErrorIs(t, <-stopped(t, listener, 50*time.Millisecond, dial), errUndelivered, name)
+	}
+}
+
+func TestAStopDoesNotWaitForAClientThatHasSentNothing(t *testing.T) {
+	remote, _ := net.Pipe()
+	for _, dial := range []dialer{dialInVain, dialing(closesAsASocket{remote})} {
+		listener, _ := listenAndDial(t)
+		require.NoError(t, <-stopped(t, listener, time.Hour, dial))
+	}
+}

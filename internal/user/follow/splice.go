@@ -1,0 +1,124 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// lastWordsWithin is how long a local client has to close a connection that the service has closed.
+const lastWordsWithin = 10 * time.Second
+
+// lookEvery is how often a local client that has ended its data is looked for.
+const lookEvery = 5 * time.Second
+
+// splice is join once the desktop has answered. Either side sees the end of its data only if the other has ended that.
+// Any other end is a reset, where the side has one.
+func splice(end ending, local armed, remote net.Conn) (err error) {
+	defer remote.Close()
+	port, isPort := remote.(interface{ Reset() })
+	abort := func() {
+		if local.Close(); isPort {
+			port.Reset()
+		}
+		remote.Close()
+	}
+	defer context.AfterFunc(end.over, abort)()
+
+	var sending sync.WaitGroup
+	var unsent error
+	var cutShort bool
+	answered, answer := context.WithCancel(end.begun) // or no longer waited for
+	sending.Go(func() {
+		unsent = deliver(end.begun, remote, local)
+		cutShort = end.over.Err() != nil
+		switch {
+		case unsent == nil:
+			if !isPort && leaves(local, answered.Done()) { // a silent service would keep its place for ever
+				remote.Close()
+			}
+		case isLocal(unsent):
+			abort()
+		case !isPort: // closing a socket with input unread would destroy the service's last words
+			_ = relayInput(end.begun, io.Discard, local)
+		default:
+			<-answered.Done()
+			local.rearm()
+			abort()
+		}
+		if <-answered.Done(); end.begun.Err() != nil {
+			abort()
+		}
+	})
+	if err = relay(local, remote); isLocal(err) && !isPort { // the client has gone, and what it wrote before may still be in its socket
+		var dropping sync.WaitGroup
+		defer dropping.Wait()
+		defer remote.Close()
+		dropping.Go(func() { _, _ = io.Copy(io.Discard, remote) })
+	} else if err != nil {
+		abort()
+	} else if local.complete(); !isPort { // a service cannot close just its own half
+		defer time.AfterFunc(lastWordsWithin, abort).Stop()
+	}
+	answer()
+	if sending.Wait(); cutShort {
+		return errUndelivered
+	} else if isPort && err != nil || !isPort && errors.Is(unsent, syscall.EPIPE) { // it has been reset from here, or the service wanted no more
+		unsent = nil
+	}
+	return cmp.Or(ofDesktop(err), ofDesktop(unsent))
+}
+
+// ofDesktop returns nil for an error that this machine's side has caused.
+func ofDesktop(err error) error {
+	if isLocal(err) || errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// deliver returns nil once the desktop has the client's input: all of it, or all that it had sent by the end of ctx.
+func deliver(ctx context.Context, remote net.Conn, local armed) error {
+	if err := relayInput(ctx, remote, local); err == nil {
+		closeWrite(remote)
+	} else if !errors.Is(err, errDrained) {
+		return err
+	}
+	if buffered, ok := remote.(interface{ Flush() error }); ok {
+		return buffered.Flush()
+	}
+	return nil
+}
+
+// leaves waits for a local client that has ended its data to go altogether, and reports whether it does before it has its answer.
+func leaves(local armed, answered <-chan struct{}) bool {
+	for ticks := time.Tick(lookEvery); ; {
+		select {
+		case <-answered:
+			return false
+		case <-ticks:
+			if local.gone() {
+				return true
+			}
+		}
+	}
+}
+
+// relay is io.Copy without the short cuts of a socket, which would pass the other side's errors off as its own.
+func relay(to io.Writer, from io.Reader) error {
+	_, err := io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from})
+	return err
+}
+
+func isLocal(err error) bool { return errors.As(err, new(*net.OpError)) }
+
+func closeWrite(conn net.Conn) {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // the other direction meets any failure too
+	}
+}
