@@ -35,7 +35,7 @@ and print the address. Runs until Ctrl-C.
 Connections go through the nearest site, and the desktop is asked to move there. They last through
 moves, and through changes of this machine's network. What happens is told on standard error.
 
-A loopback address is open to every user of this machine. A unix socket is open only to you.`,
+The address is open only to you, and not to other users of this machine.`,
 		Example: `  driftdesk connect carol --client carol.toml --listen 127.0.0.1:2222 --port 22
   driftdesk connect alice --client alice.toml --listen 127.0.0.1:8080
   driftdesk connect alice --client alice.toml --listen 127.0.0.1:6379 --service kv`,
@@ -58,7 +58,7 @@ A loopback address is open to every user of this machine. A unix socket is open 
 		if err != nil {
 			return err
 		}
-		listener, err := listenLocally(cmd.Context(), *address)
+		listener, err := listenLocally(cmd, *address)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ A link works once, and another is printed when it has been used.`,
 	}
 	address := cmd.Flags().String("listen", "127.0.0.1:0", "a loopback `HOST:PORT`; port 0 takes any that is free")
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		listener, err := listenLocally(cmd.Context(), *address)
+		listener, err := listenLocally(cmd, *address)
 		if err != nil {
 			return err
 		}

@@ -33,8 +33,7 @@ The endpoint follows the desktop: during a move or a fault, requests wait instea
 The desktop must be stopped, or be one that never uses its disk, such as one made with
 --workload off. Starting any other desktop ends the command.
 
-NBD has no authentication. A unix socket is open only to you, but a loopback address is open
-to every user of this machine.`,
+The address is open only to you, and not to other users of this machine.`,
 		Example: `  driftdesk disk serve alice --listen ./alice.sock &
   qemu-img compare reference.raw 'nbd+unix:///?socket=alice.sock'`,
 		Args: takes("NAME"),
@@ -49,7 +48,7 @@ to every user of this machine.`,
 			defer os.RemoveAll(dir)
 			*address = filepath.Join(dir, "nbd.sock")
 		}
-		listener, err := listenLocally(cmd.Context(), *address)
+		listener, err := listenLocally(cmd, *address)
 		if err != nil {
 			return err
 		}

@@ -1,16 +1,18 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"net"
 
+	"github.com/spf13/cobra"
+
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/user/local"
 )
 
 // listenLocally listens at the address of --listen.
-func listenLocally(ctx context.Context, address string) (net.Listener, error) {
-	listener, err := local.Listen(ctx, address)
+func listenLocally(cmd *cobra.Command, address string) (net.Listener, error) {
+	listener, err := local.Listen(cmd.Context(), address, func(err error) { show.Line(cmd.ErrOrStderr(), "driftdesk: %v", err) })
 	if errors.As(err, new(local.AddressError)) {
 		return nil, exitf(exitUsage, "--listen %w", err)
 	}

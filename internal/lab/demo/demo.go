@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
+	"github.com/driftdesk/driftdesk/internal/user/local"
 )
 
 const (
@@ -128,7 +128,7 @@ func (n *narrator) tour(ctx context.Context, t town, c *commuter) error {
 	if err := t.setCopyAhead(ctx, true); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := local.Listen(ctx, "127.0.0.1:0", func(err error) { n.say("  %v", err) })
 	if err != nil {
 		return err
 	}

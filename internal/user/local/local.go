@@ -1,4 +1,4 @@
-// Package local listens where no other machine can connect.
+// Package local listens where only this user of this machine can connect.
 package local
 
 import (
@@ -12,8 +12,9 @@ import (
 // An AddressError is a fault of the address itself, and not of the machine.
 type AddressError struct{ error }
 
-// Listen takes a loopback HOST:PORT, or the path of a unix socket that only this user can open.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
+// Listen takes a loopback HOST:PORT, or the path of a unix socket.
+// Accept calls refused with the reason for each connection that it turns away.
+func Listen(ctx context.Context, address string, refused func(error)) (net.Listener, error) {
 	host, _, err := net.SplitHostPort(address)
 	switch {
 	case strings.Trim(address, "0123456789") == "":
@@ -23,5 +24,5 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	case host != "localhost" && !net.ParseIP(host).IsLoopback():
 		return nil, AddressError{fmt.Errorf("%s is not a loopback address, and connections to it have no authentication", address)}
 	}
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	return listenOnLoopback(ctx, address, refused)
 }

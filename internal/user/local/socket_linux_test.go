@@ -14,19 +14,19 @@ import (
 
 func TestADeadSocketIsReplacedAndNothingElseIs(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "s")
-	first, err := Listen(t.Context(), path)
+	first, err := Listen(t.Context(), path, nil)
 	require.NoError(t, err)
-	_, err = Listen(t.Context(), path)
+	_, err = Listen(t.Context(), path, nil)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 
 	first.(*net.UnixListener).SetUnlinkOnClose(false) // as when its process is killed
 	require.NoError(t, first.Close())
-	second, err := Listen(t.Context(), path)
+	second, err := Listen(t.Context(), path, nil)
 	require.NoError(t, err)
 	require.NoError(t, second.Close())
 
 	require.NoError(t, os.WriteFile(path, []byte("kept"), 0o600))
-	_, err = Listen(t.Context(), path)
+	_, err = Listen(t.Context(), path, nil)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }
 
@@ -39,11 +39,11 @@ func TestADeadSocketIsReplacedWhileAnotherInItsFolderIs(t *testing.T) {
 		defer other.Close()
 		fd := int(other.Fd())
 		require.NoError(t, syscall.Flock(fd, syscall.LOCK_EX))
-		_, err = Listen(t.Context(), path)
+		_, err = Listen(t.Context(), path, nil)
 		require.ErrorIs(t, err, syscall.EADDRINUSE, "a lock that is kept hangs nothing")
 
 		time.AfterFunc(time.Second, func() { _ = syscall.Flock(fd, syscall.LOCK_UN) })
-		listener, err := Listen(t.Context(), path)
+		listener, err := Listen(t.Context(), path, nil)
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
 	})
