@@ -80,7 +80,10 @@ func serveOne(t table, c service.Conn) error {
 		if name = lower(words[0]); name == "post" || name == "host:" {
 			return errors.New("this is not an HTTP server")
 		}
-		answer := execute(t, words)
+		answer := refuseTransaction(c, name)
+		if answer == nil {
+			answer = execute(t, words)
+		}
 		if len(answer) > c.Room() {
 			return errNoRoom
 		}
@@ -93,7 +96,7 @@ func serveOne(t table, c service.Conn) error {
 	return nil
 }
 
-// An excess is what remains of a request that was refused for its size. It is a connection's only state.
+// An excess is what remains of a request that was refused for its size. It begins a connection's state.
 type excess struct {
 	words field // that have not begun
 	bytes field // of the current word

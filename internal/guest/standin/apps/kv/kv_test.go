@@ -69,6 +69,18 @@ func TestCommands(t *testing.T) {
 	require.True(t, c.Closed())
 }
 
+func TestNothingInATransactionRuns(t *testing.T) {
+	for end, answer := range map[string]string{"EXEC": "-EXECABORT", "DISCARD": `\+OK`} {
+		m := boot()
+		c := m.Dial()
+		require.Regexp(t, `^\+OK\r\n-ERR this store has no transactions`, ask(c, "SET k 1\nMULTI\n"))
+		m.Move("elsewhere")
+		require.Equal(t, ":2\r\n", ask(m.Dial(), "INCR k\n"), "another connection is not in it")
+		require.Regexp(t, `^(-ERR .*\n){2}`+answer, ask(c, "SET k 0\nFLUSHALL\n"+end+"\n"))
+		require.Equal(t, ":3\r\n", ask(c, "INCR k\n"))
+	}
+}
+
 func TestAProtocolErrorEndsTheConnection(t *testing.T) {
 	for input, problem := range map[string]string{
 		"*x\r\n":                        "invalid multibulk length",
