@@ -1,7 +1,6 @@
 package outbound
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -12,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
@@ -29,10 +27,7 @@ const (
 	maxQuestions = 4 // of one flow at once
 )
 
-var (
-	errNoNameServer = errors.New("/etc/resolv.conf names no name server: set guest_dns")
-	errDeclined     = errors.New("the name server could not or would not answer")
-)
+var errNoNameServer = errors.New("/etc/resolv.conf names no name server: set guest_dns")
 
 // nameServers returns them in the order in which to try them now.
 func (s server) nameServers() ([]netip.AddrPort, error) {
@@ -57,12 +52,11 @@ func (s server) nameServers() ([]netip.AddrPort, error) {
 	return append(sound, failed...), nil
 }
 
-// first returns the first success of an attempt at each server in turn, or else the last outcome. It drops any other success.
-func first[T any](ctx context.Context, failed *sync.Map, servers []netip.AddrPort, attempt func(context.Context, netip.AddrPort) (T, error), drop func(T)) (result T, err error) {
+// lookUp returns the first good answer of each server in turn, or else one that declines, or nil.
+func (s server) lookUp(ctx context.Context, over transport, servers []netip.AddrPort, question []byte) (answer []byte) {
 	type outcome struct {
 		server netip.AddrPort
-		result T
-		err    error
+		answer []byte
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	outcomes, next := make(chan outcome), time.After(0)
@@ -70,86 +64,74 @@ func first[T any](ctx context.Context, failed *sync.Map, servers []netip.AddrPor
 	defer func() {
 		cancel()
 		for range asked {
-			if o := <-outcomes; o.err == nil {
-				drop(o.result)
-			}
+			<-outcomes
 		}
 	}()
 	for len(servers)+len(asked) > 0 {
 		select {
 		case <-next:
 			for _, slow := range asked {
-				failed.Store(slow, time.Now())
+				s.failed.Store(slow, time.Now())
 			}
 			if len(servers) > 0 {
 				server := servers[0]
 				servers, asked, next = servers[1:], append(asked, server), time.After(nextAfter)
-				go func() {
-					result, err := attempt(ctx, server)
-					outcomes <- outcome{server, result, err}
-				}()
+				go func() { outcomes <- outcome{server, s.ask(ctx, over, server, question)} }()
 			}
 		case o := <-outcomes:
 			i := slices.Index(asked, o.server)
-			if asked = slices.Delete(asked, i, i+1); o.err == nil {
-				failed.Delete(o.server)
-				return o.result, nil
+			if asked = slices.Delete(asked, i, i+1); settles(o.answer) {
+				s.failed.Delete(o.server)
+				return o.answer
 			}
-			if !errors.Is(err, errDeclined) { // which is an answer, and better than none
-				result, err = o.result, o.err
+			if answer == nil {
+				answer = o.answer
 			}
 			next = time.After(0)
 		}
 	}
-	return result, err
+	return answer
+}
+
+// settles reports whether a resolver would take an answer, and not try its next server.
+func settles(answer []byte) bool {
+	const codeAt, serverFailure, notImplemented, refused = 3, 2, 4, 5
+	return len(answer) > codeAt && !slices.Contains([]byte{serverFailure, notImplemented, refused}, answer[codeAt]&0xf)
 }
 
 // connectToNames is connect for the guest's name server.
-func (s server) connectToNames(ctx context.Context, udp bool, servers []netip.AddrPort, workers *sync.WaitGroup) (net.Conn, error) {
-	if !udp {
-		dial := func(ctx context.Context, to netip.AddrPort) (net.Conn, error) { return s.connect(ctx, false, to) }
-		return first(ctx, s.failed, servers, dial, abort)
-	}
-	ours, theirs := net.Pipe() // on which each write is one read
+func (s server) connectToNames(ctx context.Context, udp bool, servers []netip.AddrPort, workers *sync.WaitGroup) net.Conn {
+	over := transport{udp}
+	ours, theirs := newDuplex()
 	workers.Go(func() {
+		defer ours.Close()
 		var questions errgroup.Group
 		questions.SetLimit(maxQuestions)
-		buffer := make([]byte, guestnet.MaxChunk)
-		for n, err := ours.Read(buffer); err == nil; n, err = ours.Read(buffer) {
-			question := bytes.Clone(buffer[:n])
+		for question := over.read(ours); question != nil; question = over.read(ours) {
 			questions.Go(func() error {
-				ask := func(ctx context.Context, to netip.AddrPort) ([]byte, error) { return s.ask(ctx, to, question) }
-				answer, err := first(ctx, s.failed, servers, ask, func([]byte) {})
-				if answer != nil {
-					_, err = ours.Write(answer)
+				if answer := s.lookUp(ctx, over, servers, question); answer != nil {
+					return over.write(ours, answer)
+				} else if !udp { // on which it would wait for ever
+					return theirs.Close()
 				}
-				return err
+				return nil
 			})
 		}
 		_ = questions.Wait() // a guest asks again for an answer that it lacks
 	})
-	return theirs, nil
+	return theirs
 }
 
-// ask returns a server's answer, with errDeclined if a resolver would then try its next.
-func (s server) ask(ctx context.Context, to netip.AddrPort, question []byte) ([]byte, error) {
-	const codeAt, serverFailure, notImplemented, refused, longestAnswer = 3, 2, 4, 5, 8 << 10
-	socket, err := s.connect(ctx, true, to)
+// ask returns a server's answer, or nil.
+func (s server) ask(ctx context.Context, over transport, to netip.AddrPort, question []byte) []byte {
+	socket, err := s.connect(ctx, over.udp, to)
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	if _, err := socket.Write(question); err != nil {
-		return nil, err
+	defer context.AfterFunc(ctx, func() { abort(socket) })()
+	if over.write(socket, question) != nil {
+		return nil
 	}
-	answer := make([]byte, longestAnswer)
-	n, err := socket.Read(answer)
-	if err != nil {
-		return nil, err
-	}
-	if code := answer[codeAt] & 0xf; code == serverFailure || code == notImplemented || code == refused {
-		err = errDeclined
-	}
-	return answer[:n], err
+	return over.read(socket)
 }

@@ -45,7 +45,7 @@ func mockServers(ports ...uint16) (cfg Config) {
 					time.Sleep(3 * nextAfter) // on the bubble's clock
 				}
 				if port != silent {
-					_, _ = ours.Write([]byte{0, 0, 0x80, map[byte]byte{failing: 2, unaware: 3}[port], port})
+					_ = transport{network == "udp"}.write(ours, []byte{0, 0, 0x80, map[byte]byte{failing: 2, unaware: 3}[port], port})
 				}
 			}
 		}()
@@ -61,14 +61,12 @@ func lookUp(t *testing.T, s server, udp bool) (by byte, after time.Duration) {
 	began := time.Now()
 	servers, err := s.nameServers()
 	require.NoError(t, err)
-	socket, err := s.connectToNames(t.Context(), udp, servers, &workers)
-	require.NoError(t, err)
+	socket := s.connectToNames(t.Context(), udp, servers, &workers)
 	defer socket.Close()
 	require.NoError(t, socket.SetDeadline(began.Add(2*answerWithin)))
-	_, err = socket.Write([]byte("question"))
-	require.NoError(t, err)
+	require.NoError(t, transport{udp}.write(socket, []byte("question")))
 	answer := make([]byte, 99)
-	_, _ = socket.Read(answer) // zeros are no answer
+	copy(answer, transport{udp}.read(socket)) // zeros are no answer
 	return answer[4], time.Since(began)
 }
 
@@ -79,20 +77,23 @@ func TestAGuestsQuestionGoesToEachNameServerInTurn(t *testing.T) {
 		by      byte
 		after   time.Duration
 	}{
-		"the first answers":           {servers: []uint16{good, unaware}, by: good},
-		"no such name is an answer":   {servers: []uint16{unaware, good}, by: unaware},
-		"past three kinds of fault":   {servers: []uint16{down, silent, failing, good}, by: good, after: nextAfter},
-		"a slow one is still heard":   {servers: []uint16{slow, silent}, by: slow, after: 3 * nextAfter},
-		"a failure is passed on":      {servers: []uint16{failing, down}, by: failing},
-		"none answers":                {servers: []uint16{silent, down}, after: 2 * answerWithin},
-		"one that is listed twice":    {servers: []uint16{silent, silent, good}, by: good, after: 2 * nextAfter},
-		"past two kinds of TCP fault": {servers: []uint16{down, silent, good}, tcp: true, by: good, after: nextAfter},
+		"the first answers":          {servers: []uint16{good, unaware}, by: good},
+		"no such name is an answer":  {servers: []uint16{unaware, good}, by: unaware},
+		"past three kinds of fault":  {servers: []uint16{down, silent, failing, good}, by: good, after: nextAfter},
+		"a slow one is still heard":  {servers: []uint16{slow, silent}, by: slow, after: 3 * nextAfter},
+		"a failure is passed on":     {servers: []uint16{failing, down}, by: failing},
+		"none answers":               {servers: []uint16{silent, down}, after: 2 * answerWithin},
+		"one that is listed twice":   {servers: []uint16{silent, silent, good}, by: good, after: 2 * nextAfter},
+		"past the same over TCP":     {servers: []uint16{down, silent, failing, good}, tcp: true, by: good, after: nextAfter},
+		"past one that only accepts": {servers: []uint16{slow, good}, tcp: true, by: good, after: nextAfter},
+		"none answers over TCP":      {servers: []uint16{silent, down}, tcp: true, after: answerWithin},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				by, after := lookUp(t, server{Config: mockServers(c.servers...), failed: new(sync.Map)}, !c.tcp)
 				require.Equal(t, c.by, by)
 				require.Equal(t, c.after, after)
+				time.Sleep(answerWithin) // until a slow server has ended
 			})
 		})
 	}
@@ -115,4 +116,12 @@ func TestAGuestsLookupGetsTheSecondServersAnswer(t *testing.T) {
 	f.send([]byte("question"), []byte("another"))
 	require.Equal(t, byte(good), f.receive()[4])
 	require.Equal(t, byte(good), f.receive()[4])
+}
+
+func TestAGuestThatHasClosedItsHalfStillGetsItsAnswerOverTCP(t *testing.T) {
+	f := serving(t, mockServers(failing, good))(false, nameServer)
+	require.Empty(t, f.receive())
+	f.send([]byte("\x00\x08ques"), []byte("tion"), nil)
+	require.Equal(t, string([]byte{0, 5, 0, 0, 0x80, 0, good}), f.receive())
+	require.Empty(t, f.receive())
 }

@@ -81,12 +81,12 @@ type tally struct {
 }
 
 type pool struct {
-	guest   string
-	lookups bool
+	guest string
+	kind  guestnet.Pool
 }
 
 func (t *tally) add(q guestnet.Request, change int) int {
-	p := pool{q.Guest, q.IsLookup()}
+	p := pool{q.Guest, q.Pool()}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.counts[p] += change; t.counts[p] == 0 {
@@ -162,7 +162,7 @@ func (s server) serve(ctx context.Context, stream *net.UnixConn) {
 	}
 	var socket net.Conn
 	if q.To == nameServer {
-		socket, err = s.connectToNames(ctx, q.UDP, to, &workers)
+		socket = s.connectToNames(ctx, q.UDP, to, &workers)
 	} else {
 		socket, err = s.connect(ctx, q.UDP, to[0])
 	}

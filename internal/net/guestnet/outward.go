@@ -25,13 +25,39 @@ type Request struct {
 	To    netip.AddrPort
 }
 
-// MaxFlows is how many outward connections and UDP flows a guest may have at once. It may have as many lookups beside them.
+// MaxFlows is how many flows of each Pool a guest may have at once.
 const MaxFlows = 512
+
+// A Pool is a kind of flow that has places of its own. Each question to a name server is usually a flow.
+type Pool int
+
+// The pools, and their number.
+const (
+	ordinary     Pool = iota
+	ownLookups        // at NameServer
+	otherLookups      // at any other
+
+	Pools
+)
 
 const dnsPort = 53
 
-// IsLookup reports whether the flow is for questions to a name server, each of which is usually a flow of its own.
-func (q Request) IsLookup() bool { return q.UDP && q.To.Port() == dnsPort }
+// Pool returns the one in which the flow counts.
+func (q Request) Pool() Pool {
+	switch {
+	case !q.UDP || q.To.Port() != dnsPort:
+		return ordinary
+	case q.To.Addr() == NameServer:
+		return ownLookups
+	}
+	return otherLookups
+}
+
+// isDNS reports whether a datagram has the header of a message with one question.
+func isDNS(datagram []byte) bool {
+	const headerSize, questionsAt = 12, 4
+	return len(datagram) >= headerSize && binary.BigEndian.Uint16(datagram[questionsAt:]) == 1
+}
 
 // A UDP flow is forgotten after this long with nothing either way.
 const (
@@ -78,12 +104,13 @@ type Relay struct {
 type balance struct {
 	mu      sync.Mutex // also held while the flow's deadline is set
 	surplus int
+	tunnel  bool // it is no lookup after all, but a VPN or the like on that port
 }
 
 // Run returns once both directions have ended, or have nobody left to deliver to, or either has failed. It closes both connections.
 func (r Relay) Run() {
 	r.balance = new(balance)
-	r.touch(0)
+	r.touch(0, nil)
 	var directions sync.WaitGroup
 	defer directions.Wait()
 	defer r.Stream.Close()
@@ -128,7 +155,7 @@ func (r Relay) send() error {
 		if half, ok := r.Socket.(interface{ CloseWrite() error }); ok && !r.UDP && len(chunk) == 0 {
 			return half.CloseWrite()
 		}
-		r.touch(1)
+		r.touch(1, chunk)
 		if err := r.write(chunk, in); err != nil {
 			return err
 		}
@@ -175,7 +202,7 @@ func (in *input) look() {
 
 func (r Relay) receive() error {
 	buffer := r.buffer()
-	for ; ; r.touch(-1) {
+	for {
 		n, err := r.Socket.Read(buffer[ChunkHead:])
 		end := errors.Is(err, io.EOF) && !r.UDP
 		if err == nil && r.Received != nil {
@@ -188,6 +215,7 @@ func (r Relay) receive() error {
 		if _, err := r.Stream.Write(buffer[:ChunkHead+n]); err != nil || end {
 			return err
 		}
+		r.touch(-1, buffer[ChunkHead:][:n])
 	}
 }
 
@@ -199,14 +227,15 @@ func (r Relay) buffer() []byte {
 }
 
 // touch puts off the end of a UDP flow, which has carried a datagram in the direction of the sign, or with zero has just begun.
-func (r Relay) touch(sign int) {
+func (r Relay) touch(sign int, datagram []byte) {
 	if !r.UDP {
 		return
 	}
 	r.balance.mu.Lock()
 	defer r.balance.mu.Unlock()
 	idle := idleDNS
-	if r.balance.surplus += sign; r.To.Addr() != NameServer {
+	r.balance.tunnel = r.balance.tunnel || r.Pool() == otherLookups && sign != 0 && !isDNS(datagram)
+	if r.balance.surplus += sign; r.Pool() == ordinary || r.balance.tunnel {
 		idle = idleUDP
 	} else if sign != 0 && r.balance.surplus == 0 {
 		idle = idleAnswered

@@ -3,6 +3,7 @@ package lan
 import (
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ func TestLookupsLeaveAGuestItsConnections(t *testing.T) {
 		await(t, "it reaches the server", func() bool { return server.reached.Load() > i })
 	}
 	require.NotNil(t, r.dial(0))
+	own := guestnet.Request{UDP: true, To: netip.AddrPortFrom(guestnet.NameServer, 53)}
+	require.True(t, r.lan.router.room[own.Pool()].TryAcquire(guestnet.MaxFlows), "and its own name server")
 }
 
 func TestAConnectionThatIsMadeAsTheGuestStopsIsResetToo(t *testing.T) {

@@ -199,7 +199,7 @@ func TestAConnectionThatAGuestHasLeftIsFreedThoughItsServerHangs(t *testing.T) {
 			await(t, "it reaches the server", func() bool { return server.reached.Load() == 1 })
 			conn.Reset()
 			await(t, "the daemon closes its socket", func() bool { return server.open.Load() == 0 })
-			await(t, "the router has every place free", func() bool { return r.lan.router.room.TryAcquire(guestnet.MaxFlows) })
+			await(t, "the router has every place free", func() bool { return r.lan.router.room[guestnet.Request{}.Pool()].TryAcquire(guestnet.MaxFlows) })
 		})
 	}
 }
@@ -218,7 +218,7 @@ func TestAWholeUploadOutlastsItsGuestsConnection(t *testing.T) {
 		return len(endpoints) == 1 && endpoints[0].(*tcp.Endpoint).EndpointState() == tcp.StateCloseWait
 	})
 	conn.Reset()
-	await(t, "the router lets go", func() bool { return r.lan.router.room.TryAcquire(guestnet.MaxFlows) })
+	await(t, "the router lets go", func() bool { return r.lan.router.room[guestnet.Request{}.Pool()].TryAcquire(guestnet.MaxFlows) })
 	before := writes.Load()
 	await(t, "the daemon has looked at the closed stream, and tries again", func() bool { return writes.Load() >= before+2 })
 	got, err := io.ReadAll(server)

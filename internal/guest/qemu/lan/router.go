@@ -35,10 +35,9 @@ const (
 type router struct {
 	*guestnet.Stack
 	cfg     Config
-	room    *semaphore.Weighted // of flows
-	lookups *semaphore.Weighted // likewise
-	putting sync.Mutex          // see expiringFlow
-	refused sync.Map            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
+	room    [guestnet.Pools]*semaphore.Weighted // for flows
+	putting sync.Mutex                          // see expiringFlow
+	refused sync.Map                            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
 }
 
 func newRouter(cfg Config) (*router, error) {
@@ -53,7 +52,10 @@ func newRouter(cfg Config) (*router, error) {
 	if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))); err != nil {
 		return nil, errors.New(err.String())
 	}
-	r := &router{Stack: s, cfg: cfg, room: semaphore.NewWeighted(guestnet.MaxFlows), lookups: semaphore.NewWeighted(guestnet.MaxFlows)}
+	r := &router{Stack: s, cfg: cfg}
+	for pool := range r.room {
+		r.room[pool] = semaphore.NewWeighted(guestnet.MaxFlows)
+	}
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.Stack, routerBuffer, guestnet.MaxFlows, r.forwardTCP).HandlePacket)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, r.forwardUDP)
 	s.Link.AddNotify(r)
@@ -100,8 +102,8 @@ func (r *router) ask(q guestnet.Request) net.Conn {
 func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 	q := r.request(syn.ID(), false)
 	var stream net.Conn
-	if r.room.TryAcquire(1) {
-		defer r.room.Release(1)
+	if room := r.room[q.Pool()]; room.TryAcquire(1) {
+		defer room.Release(1)
 		stream = r.ask(q)
 	}
 	if stream == nil {
@@ -124,10 +126,8 @@ func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 
 // forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.
 func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
-	q, room := r.request(id, true), r.room
-	if q.IsLookup() {
-		room = r.lookups
-	}
+	q := r.request(id, true)
+	room := r.room[q.Pool()]
 	if _, refused := r.refused.LoadAndDelete(id); refused || !room.TryAcquire(1) {
 		return false
 	}
