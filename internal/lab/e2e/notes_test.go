@@ -48,6 +48,19 @@ func TestTheNotesPageKeepsSavesThatARecoveredDesktopLacks(t *testing.T) {
 	}
 }
 
+func TestTheNotesPageLosesNoTextToAReloadOrAChoice(t *testing.T) {
+	b := openNotesModel(t)
+	const tell = "import('/testdata/model.js').then(m => Object.fromEntries(Object.entries(m.stories).map(([name, story]) => [name, story()])))"
+	stories, err := chromedp.Run(b.ctx, chromedp.Evaluate[map[string][][2]string](tell, chromedp.EvalAwaitPromise))
+	require.NoError(t, err)
+	require.NotEmpty(t, stories)
+	for name, pairs := range stories {
+		for _, pair := range pairs {
+			assert.Equal(t, pair[1], pair[0], "a tab %s", name)
+		}
+	}
+}
+
 func TestTheNotesPageNeverMixesTextsUnderRandomFaults(t *testing.T) {
 	b := openNotesModel(t)
 	for seed := 1; seed <= 1000; seed++ {
@@ -139,6 +152,21 @@ func TestTheNotesPageThroughOutages(t *testing.T) {
 		for _, b := range []tab{b, idle, open(c)} {
 			b.shows("notes", text)
 		}
+	})
+
+	w.each("sends what was typed before a reload, while its desktop was stopped", func(w *world) {
+		c := serve(w, "lu", "127.0.0.1:0")
+		b := open(c)
+		w.must("desktop", "stop", "lu")
+		b.do(chromedp.KeyEvent("meanwhile"))
+		w.eventually(func(t *assert.CollectT) {
+			assert.Contains(t, evaluate[string](t, b, "sessionStorage.notes ?? ''"), "meanwhile")
+		})
+		evaluate[bool](w.t, b, "(onbeforeunload = null, location.reload(), true)")
+		b.has("body", "This page tries again")
+		w.must("desktop", "start", "lu")
+		b.has("#status", "^Saved$")
+		open(c).shows("notes", "meanwhile")
 	})
 
 	w.each("asks which text to keep when two tabs were edited apart", func(w *world) {

@@ -6,9 +6,13 @@ import { Undo } from './undo.js'
 /** A gap between frames counts as a freeze if the site changes in it, or if it lasts this many ms. */
 const noticeable = 200
 
+/** What the tab has is in its session storage after this many ms. */
+const keepWithin = 200
+
 const choices = {
   apart: 'The desktop has other notes, shown below. The text above is not saved until you choose.',
-  wentBack: 'The desktop has gone back to older notes, shown below, as after a recovery. The text above is newer, and this tab may have its last copy.',
+  wentBack: 'The desktop has gone back to older notes, as after a recovery, and they may have been edited since. They are shown below. This tab may have the last copy of the text above.',
+  newer: 'The desktop has gone back to older notes, shown below, as after a recovery. The text above is newer, and this tab may have its last copy.',
 }
 
 const troubles = {
@@ -36,7 +40,7 @@ const area = /** @type {HTMLTextAreaElement} */ (element('notes'))
 const socket = new Worker('socket.js', { type: 'module' })
 /** @param {import('./protocol').Order} what */
 const order = what => socket.postMessage(what)
-const notes = new Notes(area, order, JSON.parse(storage()?.getItem('notes') ?? 'null') ?? undefined)
+const notes = new Notes(area, order, [JSON.parse(storage()?.getItem('notes') ?? 'null') ?? []].flat())
 const undo = new Undo(area)
 notes.onreplace = () => undo.forget()
 /** @type {{frame: import('./protocol').Frame, at: number} | undefined} */
@@ -44,6 +48,7 @@ let latest
 /** @type {import('./scene.js').Gap[]} */
 let gaps = []
 let drawing = 0
+let keeping = 0
 /** Why there are no frames, if there have been none for a while. */
 let outage = ''
 
@@ -72,7 +77,7 @@ function show(id, text) {
 }
 
 function showStatus() {
-  const { owner, stranger, conflict, unsaved, wentBack } = notes
+  const { owner, stranger, conflict, unsaved, wentBack, newer, discarded } = notes
   const trouble = stranger === undefined ? outage
     : `This address now leads to another desktop, ${stranger}, which gets nothing from this tab. Reload the page to open it.`
   element('trouble').hidden = !trouble
@@ -82,11 +87,20 @@ function showStatus() {
   element('site').classList.toggle('old', Boolean(trouble))
   if (trouble) show('round-trip', '–')
   element('conflict').hidden = conflict === undefined
-  show('choice', wentBack ? choices.wentBack : choices.apart)
+  show('choice', newer ? choices.newer : wentBack ? choices.wentBack : choices.apart)
   show('theirs', conflict ?? '')
+  element('aside').hidden = !discarded
+  show('discarded', discarded)
   const [state, text] = trouble ? ['bad', unsaved ? 'Not saved: no connection' : 'No connection'] : notes.status
   element('status').dataset.state = state
   show('status', text)
+  if (!keeping) keeping = setTimeout(keep, keepWithin)
+}
+
+/** It does not wait for the page to be left, since a tab that is duplicated or discarded is never told. */
+function keep() {
+  keeping = 0
+  storage()?.setItem('notes', JSON.stringify(notes.keepsake))
 }
 
 /**
@@ -144,7 +158,8 @@ area.addEventListener('keydown', event => { // the browser tells of no undo or r
 })
 element('keep-ours').onclick = edit(() => notes.keepOurs())
 element('take-theirs').onclick = edit(() => notes.takeTheirs())
+element('swap').onclick = edit(() => notes.swap())
 element('dismiss').onclick = () => { element('notice').hidden = true }
 // A desktop that is silent may have been lost, and then the tab has the last copy. A reload keeps that, but closing the tab does not.
 window.onbeforeunload = event => { if (notes.unsent || outage === troubles.silent && area.value) event.preventDefault() }
-window.onpagehide = () => storage()?.setItem('notes', JSON.stringify(notes.keepsake ?? null))
+window.onpagehide = keep

@@ -9,12 +9,15 @@ const bytes = text => new TextEncoder().encode(text).length
 
 /**
  * Returns whether a desktop's text was not made from a save, because the desktop has been recovered from an earlier one.
+ * It is undefined if the desktop's branches no longer reach back to the save.
  * @param {import('./protocol').Part} part
  * @param {import('./protocol').Save} save
  */
 function lacks({ revision, boot, loaded = revision, branches = [] }, save) {
   const branch = branches.filter(b => b.from <= save.revision).at(-1)?.id
-  return (boot === save.boot ? revision : loaded) < save.revision || Boolean(branch && save.branch && branch !== save.branch)
+  if ((boot === save.boot ? revision : loaded) < save.revision) return true
+  if (!save.branch || branches.length === 0) return false
+  return branch === undefined ? undefined : branch !== save.branch
 }
 
 /**
@@ -33,6 +36,10 @@ export class Notes {
   conflict
   /** Whether the conflict is because the desktop has lost a save, of which the tab may have the last copy. */
   wentBack = false
+  /** Whether the area's text is known to be the newer one: the desktop has gone back, and has not been edited since. */
+  newer = false
+  /** The text that lost the last conflict. */
+  discarded = ''
 
   /** The desktop's text at #revision. */
   #text = ''
@@ -51,7 +58,9 @@ export class Notes {
   #boot = ''
   /** @type {import('./protocol').Save} */
   #save = { revision: 0, boot: '' }
-  /** What the tab had before it was reloaded. */
+  /** @type {Set<string>} The branches that led to #text. */
+  #branches = new Set()
+  /** What the tab had before it was reloaded, for each desktop that it has shown. */
   #kept
   /** Is called when the area's text has been changed, and not by its user. */
   onreplace = () => {}
@@ -69,9 +78,9 @@ export class Notes {
   /**
    * @param {HTMLTextAreaElement} area
    * @param {(edit: import('./protocol').Edit) => void} send
-   * @param {import('./protocol').Keepsake} [kept]
+   * @param {import('./protocol').Keepsake[]} kept
    */
-  constructor(area, send, kept) {
+  constructor(area, send, kept = []) {
     this.#kept = kept
     this.#area = area
     this.#send = send
@@ -103,6 +112,7 @@ export class Notes {
     if (frame) {
       this.#saved = frame.saved
       if (frame.saved <= this.#revision) this.#save = { revision: frame.saved, boot: this.#boot, branch: frame.branch }
+      if (frame.branch) this.#branches.add(frame.branch)
       this.#problem = frame.problem ?? ''
       const oldest = this.#problem ? this.#revision : Math.min(frame.saved, this.#revision)
       for (const revision of this.#ancestors.keys()) if (revision < oldest) this.#ancestors.delete(revision)
@@ -117,25 +127,31 @@ export class Notes {
 
   /** Ends a conflict by replacing the desktop's text with the area's. */
   keepOurs() {
-    this.conflict = undefined
-    this.wentBack = false
-    this.#queue = []
+    this.discarded = this.#text
+    this.#settle()
     this.typed()
   }
 
   /** Ends a conflict by replacing the area's text with the desktop's. */
   takeTheirs() {
-    if (this.#draft) this.#draft.under = this.#text
-    else this.#replace(difference(this.#area.value, this.#text))
-    this.conflict = undefined
-    this.wentBack = false
-    this.#queue = []
-    this.#edited = 0
+    this.discarded = this.#value
+    this.#adopt()
   }
 
-  /** @returns {import('./protocol').Keepsake | undefined} what the next load of the page needs, to tell that the desktop has gone back */
+  /** Types the discarded text in place of the area's, which is then the discarded one. */
+  swap() {
+    const { discarded } = this
+    this.discarded = this.#area.value
+    this.#replace(difference(this.#area.value, discarded))
+    this.typed()
+  }
+
+  /** @returns {import('./protocol').Keepsake[]} what the next load of the page needs, so that it loses no text */
   get keepsake() {
-    return this.owner ? { id: this.owner.id, text: this.#area.value, save: this.#save, wentBack: this.wentBack } : this.#kept
+    if (!this.owner) return this.#kept
+    const { owner: { id }, conflict, wentBack, newer, discarded } = this
+    const bases = this.unsaved ? [this.#text, this.#sent ?? this.#text] : undefined
+    return [...this.#kept, { id, text: this.#area.value, save: this.#save, branches: [...this.#branches], bases, conflict, wentBack, newer, discarded }]
   }
 
   /** Whether the connection leads to the owner, and has brought its text. */
@@ -185,6 +201,39 @@ export class Notes {
     this.onreplace()
   }
 
+  #settle() {
+    this.conflict = undefined
+    this.wentBack = this.newer = false
+    this.#queue = []
+  }
+
+  /** Shows the desktop's text. */
+  #adopt() {
+    if (this.#draft) this.#draft.under = this.#text
+    else this.#replace(difference(this.#area.value, this.#text))
+    this.#settle()
+    this.#edited = 0
+  }
+
+  /**
+   * Goes on from where the tab was before it was reloaded, as if only its connection had ended.
+   * @param {import('./protocol').Keepsake} kept
+   * @param {number} revision the desktop's
+   * @param {string} text the desktop's
+   */
+  #resume(kept, revision, text) {
+    this.#kept = this.#kept.filter(other => other !== kept)
+    this.#replace(difference(this.#area.value, kept.text))
+    this.#save = kept.save
+    this.#branches = new Set(kept.branches)
+    this.conflict = kept.conflict ?? (kept.wentBack ? text : undefined)
+    this.wentBack = kept.wentBack
+    this.newer = kept.newer ?? false
+    this.discarded = kept.discarded ?? ''
+    if (kept.bases && this.#excess() <= 0) this.#queue = [kept.text]
+    if (kept.bases?.includes(text)) this.#ancestors.set(revision, text)
+  }
+
   /** Shows the edits that came during a draft, as if that had been typed after them. If they touch its place, the user chooses. */
   #commit() {
     if (!this.#draft) return
@@ -203,16 +252,18 @@ export class Notes {
    * @param {string} text
    */
   #receive(last, text) {
-    const { id, desktop, revision, boot, loaded = revision } = last, kept = !this.owner && this.#kept?.id === id && this.#kept
-    const restored = kept && (kept.wentBack || lacks(last, kept.save))
-    if (restored) this.#replace(difference(this.#area.value, kept.text))
+    const { id, desktop, revision, boot, loaded = revision, branches = [] } = last, kept = !this.owner && this.#kept.find(each => each.id === id)
+    if (kept) this.#resume(kept, revision, text)
     this.owner ??= { id, name: desktop }
     if (!this.connected && id !== this.owner.id) {
       this.stranger = desktop
       return
     }
     // Only a reboot or a recovery, which end the connection, can undo an edit that has been applied.
-    const rebooted = boot !== this.#boot, lost = restored || lacks(last, this.#save) || rebooted && loaded < this.#saved
+    const rebooted = boot !== this.#boot, lacking = lacks(last, this.#save)
+    const wentBack = lacking || rebooted && loaded < this.#saved, lost = wentBack || lacking === undefined
+    const untouched = revision < this.#save.revision && branches.slice(-1).every(branch => this.#branches.has(branch.id))
+    this.#branches = new Set(branches.map(branch => branch.id))
     if (lost) this.#save = { revision: 0, boot }
     const ours = lost || this.#pending || !this.connected && this.#edited > this.#saved
     const known = !lost && this.#ancestors.get(revision) === text, undone = [...this.#ancestors].filter(([later]) => later > revision)
@@ -220,12 +271,13 @@ export class Notes {
     for (const [later] of undone) this.#ancestors.delete(later)
     this.#text = text
     if (!ours || text === this.#value) {
-      this.takeTheirs()
+      this.#adopt()
     } else if (known && this.conflict === undefined) {
       this.#queue.unshift(...undone.map(([, later]) => later))
     } else {
+      this.newer = this.conflict === undefined ? wentBack && untouched : this.newer && this.conflict === text
       this.conflict = text
-      this.wentBack ||= lost
+      this.wentBack ||= wentBack
     }
     if (this.#area.disabled) {
       this.#area.disabled = false

@@ -63,5 +63,11 @@ export interface Keepsake {
   id: string
   text: string
   save: Save
+  branches?: string[]
+  /** If the text has typing that may not be saved, the desktop's texts on top of which it can be sent. */
+  bases?: string[]
+  conflict?: string
   wentBack: boolean
+  newer?: boolean
+  discarded?: string
 }

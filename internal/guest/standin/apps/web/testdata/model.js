@@ -58,7 +58,7 @@ class Tab {
   serve() {
     const d = this.reached, edit = this.up.shift()
     if (edit?.base === d.now.revision) {
-      const id = String(d.epoch), branches = d.now.branches.at(-1)?.id === id ? d.now.branches : [...d.now.branches, { id, from: edit.base + 1 }]
+      const id = String(d.epoch), branches = d.now.branches.at(-1)?.id === id ? d.now.branches : [...d.now.branches, { id, from: edit.base + 1 }].slice(-16)
       d.now = { revision: edit.base + 1, text: d.now.text.slice(0, edit.at) + edit.insert + d.now.text.slice(edit.at + edit.remove), branches }
       if (d !== this.home || !d.shown.has(d.now.text)) throw new Error(`desktop ${d.id} was given a text that none of its tabs had: ${d.now.text}`)
       this.down.push({ applied: this.told = d.now.revision })
@@ -135,14 +135,8 @@ export function run(seed) {
  * @param {string} twist the desktop "resumes" from an old pause in place of booting, or "reboots" again, or the tabs are "reloaded" before or "reloaded later"
  */
 export function recover(edits, twist = '') {
-  const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
-  tabs[0].save('old')
-  const checkpoint = home.disk
-  tabs[0].save(' new')
-  for (const tab of [...tabs, ...tabs]) tab.settle()
-  const { boots, loaded } = home
-  home.reboot(tabs, checkpoint)
-  if (twist === 'resumes') Object.assign(home, { boots, loaded })
+  const { home, tabs, before } = recovered()
+  if (twist === 'resumes') Object.assign(home, before)
   if (twist === 'reloaded') for (const tab of [...tabs, ...tabs]) tab.reload()
   for (const fresh = new Tab(home); edits > 0; edits--) fresh.save('!')
   if (twist === 'reboots') home.reboot(tabs)
@@ -153,4 +147,83 @@ export function recover(edits, twist = '') {
   tabs[0].notes.keepOurs()
   tabs[0].settle()
   return [...shown, home.now.text]
+}
+
+/** Returns a desktop that has gone back to "old", and two tabs that saw more saved and have yet to hear of that. */
+function recovered(more = ' new') {
+  const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
+  for (let end = 0; end < more.length; end += 500) home.shown.add('old' + more.slice(0, end)) // a long text arrives in parts
+  tabs[0].save('old')
+  const checkpoint = home.disk
+  tabs[0].save(more)
+  for (const tab of [...tabs, ...tabs]) tab.settle()
+  const { boots, loaded } = home
+  home.reboot(tabs, checkpoint)
+  return { home, tabs, before: { boots, loaded } }
+}
+
+/** @param {Tab} tab @returns {string} its text, the one that it offers, and whether it calls its own the newer, once it has heard all */
+function view(tab) {
+  tab.settle()
+  return [tab.area.value, tab.notes.conflict, tab.notes.newer].join('|')
+}
+
+/** Each story returns pairs of what a tab or its desktop has, and what it should have. */
+export const stories = {
+  'calls its text newer only while it is'() {
+    const { tabs: [first, second] } = recovered(), before = view(second)
+    first.settle()
+    first.notes.keepOurs()
+    first.save(' newest')
+    const after = view(second)
+    second.reload()
+    return [[before, 'old new|old|true'], [after, 'old new|old new newest|false'], [view(second), after]]
+  },
+
+  'does not call its text newer than edits that it missed'() {
+    const { home, tabs: [tab] } = recovered()
+    new Tab(home).save('!')
+    return [[view(tab), 'old new|old!|false']]
+  },
+
+  'keeps a chosen text that a reload interrupts'() {
+    const more = ' new'.repeat(1000), { home, tabs: [tab] } = recovered(more)
+    tab.settle()
+    tab.notes.keepOurs()
+    tab.serve()
+    tab.reload()
+    return [[view(tab), `old${more}||false`], [home.now.text, `old${more}`]]
+  },
+
+  'sends or offers what was typed before a reload'() {
+    const home = new Desktop('home'), tabs = [new Tab(home), new Tab(home)]
+    for (const [i, tab] of tabs.entries()) {
+      tab.reconnect(home)
+      home.shown.add(tab.area.value = `typed ${i}`)
+      tab.notes.typed()
+      tab.reload()
+    }
+    const views = tabs.map(view)
+    tabs[1].reload()
+    tabs[1].reconnect(new Desktop('other'))
+    const elsewhere = view(tabs[1])
+    tabs[1].reload()
+    return [[home.now.text, 'typed 0'], [views[1], 'typed 1|typed 0|false'], [elsewhere, '||false'], [view(tabs[1]), views[1]]]
+  },
+
+  'can undo a choice'() {
+    const { home, tabs: [tab] } = recovered()
+    tab.settle()
+    tab.notes.takeTheirs()
+    tab.reload()
+    const taken = view(tab)
+    tab.notes.swap()
+    return [[taken, 'old||false'], [view(tab), 'old new||false'], [home.now.text, 'old new'], [tab.notes.discarded, 'old']]
+  },
+
+  'offers its text once the desktop has forgotten its branch'() {
+    const { home, tabs: [tab] } = recovered(), other = new Tab(home)
+    for (; home.epoch <= 20; home.epoch++) other.save('!')
+    return [[view(tab), `old new|old${'!'.repeat(20)}|false`]]
+  },
 }
