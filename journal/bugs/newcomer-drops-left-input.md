@@ -9,6 +9,6 @@
 **Fix.** The input lies in the connections' buffers, and an ended session needs its place only to say [whose it is](left-input-outlives-token.md). So ended sessions of one token share a place, and none is evicted.
 
 **Cost.** A newcomer is refused, for up to five minutes, if every place holds a live client or the unread input of a different token, or if all 256 connections hold unread input.
-Input of which the guest reads nothing is still dropped five minutes after its client has gone. That is the guarantee's own limit for ends that are out of touch.
+Input of which the guest reads nothing was still dropped after five minutes, until [a later fix](unread-input-dropped.md).
 
 **Test.** `TestClientsThatHaveLeftMakeWayAndLoseNoInput` and `TestANewcomerIsRefusedRatherThanInputDropped`. They replace a test that required the eviction.

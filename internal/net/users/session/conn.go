@@ -22,8 +22,8 @@ type Conn struct {
 	consumed bool // in this turn
 	slow     bool // see TakeSlowly
 
-	since   clock.Time // for one that has been left, its service's last progress
-	granted uint32     // since then
+	since   clock.Time
+	granted uint32 // since then
 }
 
 // Service returns the number that Handler.Accept gave.
@@ -41,7 +41,7 @@ func (c *Conn) Consume(n int) {
 	}
 }
 
-// TakeSlowly keeps the connection after its client has closed it, until its input has been consumed or has stood still for Timeout.
+// TakeSlowly keeps the connection after its client has closed it, until its input has been consumed.
 // It is for a service that takes input at a pace of its own, and is polled with Conns. Each turn should call it.
 func (c *Conn) TakeSlowly() { c.slow = true }
 
@@ -56,6 +56,9 @@ func (c *Conn) Room() int { return c.room }
 
 // Backlog returns how many bytes of the session are waiting for the path.
 func (c *Conn) Backlog() int { return c.peer.stream.Unsent() }
+
+// Acknowledged reports whether the client has all that earlier turns wrote, or has gone.
+func (c *Conn) Acknowledged() bool { return c.state.left || c.peer.stream.Unacked() == 0 }
 
 // Write sends a copy of p, which must be no longer than Room.
 func (c *Conn) Write(p []byte) {
@@ -158,16 +161,13 @@ func (c *Conn) abandon() {
 		c.room, c.consumed, c.server.output = turn, false, c.server.output[:0]
 		c.server.cfg.Handler.Serve(c)
 	}
-	c.state.left, c.since = true, c.server.now
+	c.state.left = true
 	c.linger()
 }
 
 // linger frees a connection that its client has left, unless its service is still taking the input.
 func (c *Conn) linger() {
-	if c.consumed {
-		c.since = c.server.now
-	}
-	if !c.slow || c.state.closed || len(c.Input()) == 0 || c.server.now.Sub(c.since) >= Timeout {
+	if !c.slow || c.state.closed || len(c.Input()) == 0 {
 		c.free()
 	}
 }

@@ -270,7 +270,7 @@ func (s *Server) take(p *peer, record []byte) bool {
 
 func (s *Server) accept(p *peer, f frame) bool {
 	service, err := s.cfg.Handler.Accept(string(f.data))
-	if err == nil && s.open == len(s.conns) {
+	if err == nil && (s.open == len(s.conns) || s.isClogged(service)) {
 		err = ErrFull
 	}
 	switch {
@@ -284,6 +284,17 @@ func (s *Server) accept(p *peer, f frame) bool {
 		frame{kind: closeFrame, conn: f.conn, number: uint64(slices.Index(endings, err))}.write(p.stream)
 	}
 	return true
+}
+
+// isClogged reports whether a service has so many connections that only wait for it to read, that it must leave the rest to the others.
+func (s *Server) isClogged(service uint8) bool {
+	var left int
+	for i := range s.conns {
+		if state := s.conns[i].state; state.left && state.service == service {
+			left++
+		}
+	}
+	return left >= len(s.conns)-len(s.conns)/8
 }
 
 // Step serves the connections that are ready, and sends what is due. The desktop has run for elapsed since the last.

@@ -68,18 +68,25 @@ func TestAPipeIsFlushedOnlyOnceTheDesktopHasItsOutput(t *testing.T) {
 	require.ErrorIs(t, err, ErrRebooted)
 }
 
-func TestInputThatNobodyTakesKeepsNoPlaceForEver(t *testing.T) {
+func TestInputThatNobodyTakesIsKeptAndLeavesRoomForOtherServices(t *testing.T) {
 	r := newRig(t, 1, mib)
-	p := r.mustDial(r.client(), "drip")
-	r.write(p, []byte("unread"))
-	p.Close()
-	for range 11 {
-		require.Equal(t, 1, r.desktop.open)
-		r.drip(0)
-		r.run(Timeout / 10)
+	c := r.client()
+	var sent string
+	p, err := r.dial(c, "drip")
+	for ; err == nil; p, err = r.dial(c, "drip") {
+		r.write(p, []byte("unread"))
+		p.Close()
+		sent += "unread"
 	}
-	r.drip(0)
-	require.Zero(t, r.desktop.open)
+	require.ErrorIs(t, err, ErrFull)
+	for range 11 {
+		r.run(Timeout / 10)
+		r.drip(0)
+	}
+	require.Equal(t, len(sent)/len("unread"), r.desktop.open)
+	r.mustDial(c, "echo")
+	require.Equal(t, sent, string(r.drip(100)))
+	require.Equal(t, 1, r.desktop.open)
 }
 
 func TestADismissalDropsTheInputThatWaits(t *testing.T) {
