@@ -6,6 +6,6 @@
 
 **Fix.** The supervisor's check each second notices QEMU's `RESET` event, and the locks then become what the lights show.
 
-**What is left.** A restart in the last second before a move is missed.
+**The second fix.** A restart in the last second before a move was missed, since the next QEMU has had no such event. The supervisor now also looks once it has stopped the machine, which costs no call.
 
-**Test.** `TestARestartInPlaceTurnsOffACapsLockThatHasNoLight`.
+**Test.** `TestARestartInPlaceTurnsOffACapsLockThatHasNoLight` and `TestARestartJustBeforeAPauseTurnsOffALockThatHasNoLight`.

@@ -3,6 +3,7 @@ package qemu
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -114,6 +115,16 @@ func (c *console) takeInput(conn *session.Conn) {
 	if ticket != binary.LittleEndian.Uint64(state) { // or an idle connection would dirty its page
 		binary.LittleEndian.PutUint64(state, ticket)
 	}
+}
+
+// delivered reports whether every connection's client has all the output. It is called between rounds.
+func (c *console) delivered(conns iter.Seq[*session.Conn]) bool {
+	for conn := range conns {
+		if binary.LittleEndian.Uint64(conn.State()) != c.said+1 || !conn.Acknowledged() {
+			return false
+		}
+	}
+	return true
 }
 
 // serve keeps one more than its position in the output as the first word of a connection's state.

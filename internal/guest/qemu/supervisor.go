@@ -85,6 +85,7 @@ func Main() error {
 		fail(v.qemu.outcome())
 	}()
 	if err = v.loop(ctx); errors.Is(err, errPoweredOff) {
+		v.users.lastWords()
 		// It waits to be killed, so that a daemon which is away just now does not take it for a guest that has crashed.
 		v.control.PowerOff()
 		select {}
@@ -235,6 +236,8 @@ func (v *supervisor) halt() error {
 	}
 	v.fence.armed.Store(false)
 	v.running = false
+	v.vitals.noteRestart(v.qemu) // of which the next QEMU would know nothing
+	v.tellRestart()
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())
 	v.users.lan.Drain()
 	v.users.console.takeBack()

@@ -112,6 +112,23 @@ func (u *users) serve(now clock.Time) time.Duration {
 	return min(wait, max(u.server.Deadline().Sub(now), 0))
 }
 
+// lastWordsWithin is how long a guest that has powered off may wait for its console's readers.
+const lastWordsWithin = 5 * time.Second
+
+// lastWords goes on serving the console of a guest that has powered off, until its readers have all that it said.
+func (u *users) lastWords() {
+	for end := clock.Now().Add(lastWordsWithin); u.server != nil; time.Sleep(pollWatched) {
+		p := u.control.Permit()
+		if !p.MayRun() || p.Now >= end {
+			return
+		}
+		u.control.Beat(p)
+		if u.serve(p.Now); u.console.delivered(u.server.Conns(consoleService)) {
+			return
+		}
+	}
+}
+
 func (u *users) Accept(name string) (uint8, error) {
 	service, ok := services[name]
 	if !ok || service == packetService && u.reserve.model == firstModel {

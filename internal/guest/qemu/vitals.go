@@ -46,18 +46,13 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		asleep := wakeAfter <= ignored && ignored < deadAfter || consoleWakeAfter <= unheeded && unheeded < deadAfter
 		v.qemu.aside(func() {
 			w.halted.Store(v.qemu.revive())
-			if at := v.qemu.monitor.Last("RESET").At; !at.IsZero() {
-				w.restarted.Store(at.UnixMicro())
-			}
+			w.noteRestart(v.qemu)
 			if w.missed.Store(0); asleep {
 				v.qemu.wake()
 			}
 		})
 	}
-	if at := w.restarted.Load(); at != w.told {
-		w.told = at
-		v.users.screen.Restarted()
-	}
+	v.tellRestart()
 	switch {
 	case w.missed.Load() > deafAfter:
 		return guest.EmulatorHung
@@ -67,6 +62,21 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		return "its guest has stopped answering on its network, and does not wake"
 	}
 	return ""
+}
+
+// noteRestart is for whoever has just had an answer from the monitor.
+func (w *vitals) noteRestart(e *emulator) {
+	if at := e.monitor.Last("RESET").At; !at.IsZero() {
+		w.restarted.Store(at.UnixMicro())
+	}
+}
+
+// tellRestart tells the relay of one that has been noted since the last call.
+func (v *supervisor) tellRestart() {
+	if at := v.vitals.restarted.Load(); at != v.vitals.told {
+		v.vitals.told = at
+		v.users.screen.Restarted()
+	}
 }
 
 // revive reports whether the machine had halted, and if so has it go on. If it cannot, as after an internal error of KVM,

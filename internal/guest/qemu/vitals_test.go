@@ -70,3 +70,13 @@ func TestAQEMUThatHangsIsReportedUntilItAnswers(t *testing.T) {
 	signal(syscall.SIGCONT)
 	require.Eventually(t, func() bool { return v.Trouble() == "" }, time.Minute, 10*time.Millisecond)
 }
+
+func TestARestartJustBeforeAPauseTurnsOffALockThatHasNoLight(t *testing.T) {
+	const capsLock = 4
+	v, monitor := watched(t, "")
+	v.locks.On = capsLock
+	require.NoError(t, monitor.Execute("system_reset", nil, nil))
+	require.NoError(t, monitor.Await("RESET", func(qmp.Event) bool { return true }))
+	v.pause()
+	require.Zero(t, v.locks.On)
+}
