@@ -18,6 +18,10 @@
 
 **Fix.** A key goes down only once the guest has read all before it. Until then it waits in the connection, which moves with the guest. Releases never wait, or the guest would repeat the key.
 
+Clicks were lost in the same way. A press now waits as a key does, since the PS/2 mouse shares the controller. No pointer event is sent while QEMU has yet to read the last, so one that stood still gets no burst.
+
+**What is left.** The virtio tablet's queue is not watched. A guest whose processors stall while the rest of QEMU runs can still lose clicks after about 20 pointer events.
+
 **Cost.** One or two calls of the monitor for each event, inside the gap of 10 ms. A guest that never reads its keyboard holds up the pointer once, for about two seconds.
 
-**Test.** `TestNoKeyIsLostWhileAGuestGetsNoCore`, seen to fail, and `TestAKeyWaitsUntilTheGuestHasReadTheOneBefore`.
+**Test.** `TestNoKeyOrClickIsLostWhileAGuestGetsNoCore`, seen to fail, and vnc/typeahead_test.go.

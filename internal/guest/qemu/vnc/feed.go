@@ -39,6 +39,7 @@ type feed struct {
 	asked   bool   // for the whole screen
 	painted bool   // the viewer has been sent that
 	lit     bool   // a report of the lights has been taken
+	rings   bool   // the viewer is owed a bell
 	served  bool   // since the last sweep
 
 	held      []keyID // other than modifiers

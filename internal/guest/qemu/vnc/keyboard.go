@@ -168,9 +168,11 @@ func (v *viewer) keyFor(c rune, held level) (keyID, level) {
 }
 
 // compose types a character that the guest makes with a dead key, as the user's own machine did before the viewer saw it.
+// For one that the guest cannot make at all, the viewer's bell is rung.
 func (v *viewer) compose(f *feed, c rune, held level) {
 	dead, base := v.layout.spell(c)
 	if dead == 0 {
+		f.rings = true
 		return
 	}
 	v.comeBack(f)

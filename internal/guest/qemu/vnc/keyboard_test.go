@@ -116,6 +116,12 @@ func TestSymbolsAreFoundInTheGuestsLayout(t *testing.T) {
 	}
 }
 
+func TestACharacterThatCannotBeTypedRingsTheBell(t *testing.T) {
+	r := typing(t)
+	r.gives("", tap('ü'))
+	require.Equal(t, []byte{bell}, r.output.Bytes())
+}
+
 func TestEveryLayoutFitsTheKeys(t *testing.T) {
 	for _, l := range layouts {
 		require.Len(t, []rune(l.levels[0]), len(characterKeys), l.name)

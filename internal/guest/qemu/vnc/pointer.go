@@ -16,10 +16,11 @@ const (
 	widthUnit = 16
 )
 
-// point passes on a pointer event, unless it is too soon.
+// point passes on a pointer event, unless it is too soon. None piles up for a QEMU that stands still, which would give the guest all at once.
 func (v *viewer) point(f *feed, event [6]byte) (done bool) {
 	now := time.Now()
-	if now.Before(f.nextPointer) {
+	presses := event[1]&^v.Pointer[1] != 0
+	if now.Before(f.nextPointer) || f.unread() > 0 || presses && !v.relay.typeahead.takesKey() {
 		return v.superseded(event)
 	}
 	if f.nextPointer = now.Add(pointerGap); now.Sub(f.opened) < coldFor {
@@ -32,6 +33,9 @@ func (v *viewer) point(f *feed, event [6]byte) (done bool) {
 	be.PutUint16(event[2:], uint16((x*((width+widthUnit-1)&^(widthUnit-1))+width/2)/width))
 	be.PutUint16(event[4:], min(be.Uint16(event[4:]), height-1))
 	v.comeBack(f)
+	if event[1] != v.Pointer[1] { // the mouse shares the keyboard's controller
+		v.relay.typeahead.add()
+	}
 	v.Pointer = event
 	f.send(event[:])
 	return true

@@ -23,6 +23,7 @@ const (
 	// From a server.
 	framebufferUpdate = 0
 	colourMapEntries  = 1
+	bell              = 2
 
 	rawEncoding  int32 = 0
 	zrleEncoding int32 = 16

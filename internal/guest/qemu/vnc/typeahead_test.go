@@ -41,3 +41,15 @@ func (r *rig) tellUnread(times int) {
 		return times == 0
 	})
 }
+
+func TestAClickWaitsUntilTheGuestHasReadTheOneBefore(t *testing.T) {
+	r := typing(t)
+	r.until(r.relay.typeahead.takesKey)
+	r.unread = true
+	r.send(pointer(1, 0), pointer(0, 0), pointer(1, 0))
+	r.until(func() bool { return len(r.input) <= len(encode(pointer(1, 0))) })
+	r.tellUnread(ignoredAfter - 1)
+	require.NotEmpty(t, r.input)
+	r.unread = false
+	r.until(func() bool { return len(r.input) == 0 })
+}

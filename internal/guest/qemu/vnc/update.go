@@ -20,6 +20,7 @@ func (v *viewer) show(f *feed) error {
 			f.send(encode(uint8(updateRequest), incremental, [4]byte{}, size{1<<15 - 1, 1<<15 - 1}))
 			f.asked = true
 		}
+		f.rings = f.rings && !v.write(uint8(bell))
 		e, open := f.peek()
 		switch {
 		case !open:
