@@ -3,6 +3,7 @@ package lan
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 	"unsafe"
@@ -75,7 +76,9 @@ func (l *LAN) note(all map[flow]position) {
 	if maps.Equal(all, s.flows()) { // a write would have the pages sent again
 		return
 	}
-	flows := slices.SortedFunc(maps.Keys(all), func(a, b flow) int { return cmp.Compare(a.guestPort, b.guestPort) })
+	flows := slices.SortedFunc(maps.Keys(all), func(a, b flow) int { // the outward ones first, since they cannot be noted again
+		return cmp.Or(s.clientAt(netip.AddrFrom4(a.remote))-s.clientAt(netip.AddrFrom4(b.remote)), cmp.Compare(a.guestPort, b.guestPort))
+	})
 	s.table.count = uint64(copy(s.table.flows[:], flows))
 	for i, f := range s.table.flows[:s.table.count] {
 		s.positions[i] = all[f]

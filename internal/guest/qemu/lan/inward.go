@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
 
 // A client that goes without a word leaves the guest's programs waiting for its data. So the LAN knows the connections on which
 // a client has yet to end that, and has them reset in the same way as the outward ones that a move leaves behind.
+
+// maxInward is a connection from every port of every client. The table that moves holds fewer, and the rest are noted again when they send.
+const maxInward = maxClients << 16
 
 // trackInward follows a packet that the guest sends to a client.
 func (l *LAN) trackInward(ip header.IPv4) {
@@ -22,7 +23,7 @@ func (l *LAN) trackInward(ip header.IPv4) {
 	switch _, known := l.inward[f]; {
 	case segment.Flags().Contains(header.TCPFlagRst):
 		delete(l.inward, f)
-	case segment.Flags().Contains(header.TCPFlagSyn|header.TCPFlagAck) && len(l.inward) < maxFlows-guestnet.MaxFlows:
+	case segment.Flags().Contains(header.TCPFlagSyn|header.TCPFlagAck) && len(l.inward) < maxInward:
 		l.inward[f] = position{at.sent + 1, at.acked}
 	case known:
 		l.inward[f] = at
@@ -31,8 +32,16 @@ func (l *LAN) trackInward(ip header.IPv4) {
 
 // trackClient follows a packet that a client sends to the guest.
 func (l *LAN) trackClient(ip header.IPv4) {
-	if segment, _, ok := segmentOf(ip); ok && segment.Flags().Intersects(header.TCPFlagFin|header.TCPFlagRst) {
-		delete(l.inward, flow{ip.SourceAddress().As4(), segment.SourcePort(), segment.DestinationPort()})
+	segment, _, ok := segmentOf(ip)
+	if !ok {
+		return
+	}
+	f := flow{ip.SourceAddress().As4(), segment.SourcePort(), segment.DestinationPort()}
+	switch _, known := l.inward[f]; {
+	case segment.Flags().Intersects(header.TCPFlagFin | header.TCPFlagRst):
+		delete(l.inward, f)
+	case !known && len(segment.Payload()) > 0 && len(l.inward) < maxInward:
+		l.inward[f] = position{segment.AckNumber(), segment.SequenceNumber()}
 	}
 }
 

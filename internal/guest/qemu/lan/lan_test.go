@@ -182,6 +182,35 @@ func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
 	require.Equal(t, 1, bytes.Count(c.output, guestnet.AppendChunk(nil, message)))
 }
 
+func TestTheGuestIsToldOfEveryUploadOfAClientThatGoes(t *testing.T) {
+	const uploads = maxFlows + 100
+	for _, moves := range []bool{false, true} {
+		l := newLAN(t)
+		c, address := l.connect()
+		guest, client := guestnet.Address(guestnet.Guest), guestnet.Address(address)
+		for port := range uint16(uploads) {
+			l.say(tcpPacket(guest, client, header.TCPFields{SrcPort: 22, DstPort: port, Flags: header.TCPFlagSyn | header.TCPFlagAck}, nil))
+		}
+		if moves {
+			l.Settle()
+			state := *l.cfg.State
+			l = newLAN(t)
+			*l.cfg.State = state
+			l.Arrive()
+		}
+		for port := range uint16(uploads) {
+			c.input = guestnet.AppendChunk(nil, tcpPacket(client, guest, header.TCPFields{SrcPort: port, DstPort: 22, Flags: header.TCPFlagAck}, []byte("part")))
+			l.Serve(c)
+			for l.heard() != nil {
+				continue
+			}
+		}
+		c.ended = true
+		l.Serve(c)
+		require.Len(t, l.outward.left, uploads)
+	}
+}
+
 func TestTheGuestIsToldOfAClientThatGoesWithoutAWord(t *testing.T) {
 	l := newLAN(t)
 	c, address := l.connect()
