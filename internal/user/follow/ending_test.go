@@ -90,3 +90,27 @@ func TestAStopDoesNotWaitForAClientThatHasSentNothing(t *testing.T) {
 		require.NoError(t, <-stopped(t, listener, time.Hour, dial))
 	}
 }
+
+// A guestPort fails its reads once it has been reset, as a real one does.
+type guestPort struct{ net.Conn }
+
+func (p guestPort) Reset() { p.Close() }
+
+func TestAStopThatResetsAPortAfterItsInputHasArrivedLosesNothing(t *testing.T) {
+	for _, greetings := range []int{0, 2} { // the second returns once the first has failed to reach the client
+		listener, client := listenAndDial(t)
+		_, err := io.WriteString(client, "request")
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+		remote, service := net.Pipe()
+		served := stopped(t, listener, time.Hour, dialing(guestPort{remote}))
+		for range greetings {
+			_, err = io.WriteString(service, "hello")
+			require.NoError(t, err)
+		}
+		got, err := io.ReadAll(service)
+		require.NoError(t, err)
+		require.Equal(t, "request", string(got))
+		require.NoError(t, <-served)
+	}
+}

@@ -55,10 +55,10 @@ func splice(end ending, local armed, remote net.Conn) (err error) {
 			abort()
 		}
 	})
-	if err = relay(local, remote); isLocal(err) && !isPort { // the client has gone, and what it wrote before may still be in its socket
+	if err = relay(local, remote); isLocal(err) { // the client has gone, and what it wrote before may still be in its socket
 		var dropping sync.WaitGroup
 		defer dropping.Wait()
-		defer remote.Close()
+		defer abort()
 		dropping.Go(func() { _, _ = io.Copy(io.Discard, remote) })
 	} else if err != nil {
 		abort()
@@ -66,7 +66,10 @@ func splice(end ending, local armed, remote net.Conn) (err error) {
 		defer time.AfterFunc(lastWordsWithin, abort).Stop()
 	}
 	answer()
-	if sending.Wait(); cutShort {
+	if sending.Wait(); end.begun.Err() != nil { // and so the answer was cut off from here
+		err = nil
+	}
+	if cutShort {
 		return errUndelivered
 	} else if isPort && err != nil || !isPort && errors.Is(unsent, syscall.EPIPE) { // it has been reset from here, or the service wanted no more
 		unsent = nil
