@@ -107,6 +107,9 @@ func (c *Maintainer) eraseRestored(ctx context.Context) {
 	for wait := retryErasing; len(left) > 0 && clock.Sleep(ctx, wait) == nil; {
 		unknown := true
 		c.Read(func(state *ledger.State) {
+			if c.Intact && state.Version < ledger.Version5 { // such a ledger may list a replaced image's layer, and no backup has come
+				left = nil
+			}
 			var needed map[page.Hash]bool
 			needed, unknown = c.needed(state)
 			left = slices.DeleteFunc(left, func(layer page.Hash) bool { return needed[layer] || !slices.Contains(state.ErasedLayers, layer) })

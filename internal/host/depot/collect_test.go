@@ -119,3 +119,12 @@ func TestARestoredLayerIsErasedOnlyOnceNoFolderMayNeedIt(t *testing.T) {
 	require.Greater(t, looks, 2)
 	require.False(t, shelves[0].Has(layers[0]))
 }
+
+func TestAnUpgradeErasesNoLayer(t *testing.T) {
+	shelves, layers, _ := newSite(t)
+	NewMaintainer(shelves[0].Depot, Care{Intact: true, Read: func(f func(*ledger.State)) bool {
+		f(&ledger.State{Version: ledger.Version4, ErasedLayers: layers})
+		return true
+	}}).eraseRestored(t.Context())
+	require.True(t, shelves[0].Has(layers[0]))
+}

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -29,6 +31,33 @@ func TestAFailoverPassesOverANodeThatCannotStoreTheLayers(t *testing.T) {
 		host.die()
 		s.until("the third node runs the desktop", shortFailover+2*failoverWithin, func() bool { return s.d.running() != nil && s.d.last.node != host })
 		require.NotEqual(s, heir.name, s.d.last.node.name)
+	})
+}
+
+func TestReplicasLeaveNodesThatCannotStoreTheLayersUnderFaults(t *testing.T) {
+	playOn(t, config{sites: []int{5, 3}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		s = s.layered()
+		s.stormy = true
+		cramped := []*node{s.node(s.d.record.Heir), pick(s.world, s.site("a")...)}
+		report := func() {
+			for _, n := range cramped {
+				if n.cramped = true; n.serving() {
+					d := n.daemon
+					d.post(func() { d.agent.Propose(ledger.SetUnstored{Layers: s.d.layers}, nil) })
+				}
+			}
+		}
+		for range 4 {
+			report()
+			fault := pick(s.world, s.d.last.node, pick(s.world, s.site("a")...)).crash()
+			s.run(s.between(0, 3*s.failoverAfter))
+			fault.heal()
+			s.rest()
+		}
+		report()
+		s.until("every peer can store the layers", 4*soon, func() bool {
+			return !slices.ContainsFunc(s.d.record.Copies(), func(n cluster.Node) bool { return s.node(n).cramped && n != s.d.record.Host.Node })
+		})
 	})
 }
 
