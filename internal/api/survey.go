@@ -141,13 +141,15 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 		}
 		if d.Crowded && d.Heir == "" {
 			lacked := "the memory"
-			if !state.CanRun(d.Host.Node, d.Spec) {
+			if !state.CanStore(d.Host.Node, d.Spec) {
+				lacked += " and the disk for its layers"
+			} else if !state.CanRun(d.Host.Node, d.Spec) {
 				lacked += " and an emulator that starts"
 			}
 			troubles.Add("a failover waits for a node that has "+lacked, d.Name)
 		}
 		if !d.Stopped && !state.CanRun(d.Heir, d.Spec) && len(slices.DeleteFunc(state.Able(d.Spec), func(n cluster.Node) bool { return n == d.Host.Node })) == 0 {
-			troubles.Add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Nodes[d.Heir].Unable[d.Spec.Guest]), d.Name)
+			troubles.Add(fmt.Sprintf("no other node could run these if their host failed (at %s, %s)", d.Heir, state.Inability(d.Heir, d.Spec)), d.Name)
 		}
 		if state.Degraded(d) {
 			if d.InUse() { // as for Desktops, of which these are a part

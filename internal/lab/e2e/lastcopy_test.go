@@ -133,6 +133,7 @@ func TestASitesDrainWaitsForASecondCopyOfEachLayerThatLeft(t *testing.T) {
 		require.NoError(t, os.Remove(w.layerFile(node, layer)))
 	}
 	w.alarm(south, "fewer than two nodes.*alice")
+	w.alarm(south, "no other node could run.*no room for the image's layers.*alice")
 	w.waitsFor("fewer than two nodes of site south.*own", "site", "drain", "north")
 	unblock()
 	require.Contains(t, w.must("site", "drain", "north"), "north is empty")
