@@ -150,7 +150,7 @@ func Spawn(dir, command string, spec any) (*os.Process, error) {
 		Path: "/proc/self/exe", // this very program, even after an upgrade has replaced its file
 		Args: []string{os.Args[0], command},
 		// A guest needs threads for its lease, its disk and its users, however many cores there are.
-		Env:         append(os.Environ(), specVariable(command)+"="+string(text), "GOMAXPROCS=4"),
+		Env:         append(os.Environ(), specVariable(command)+"="+string(text), "GOMAXPROCS=4", "TMPDIR="+dir),
 		Stderr:      log,
 		ExtraFiles:  []*os.File{listening, folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},

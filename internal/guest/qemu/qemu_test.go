@@ -210,6 +210,12 @@ func TestAGuestPatchesCodeThatItsOtherProcessorRuns(t *testing.T) {
 	require.Equal(t, "patched 800 times", string(ended.Find(v.said())), "%s", v.said())
 }
 
+func TestAGuestNeedsNoTemporaryFolder(t *testing.T) {
+	r := newRig(t, process.TrackAuto)
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	require.False(t, r.create(false).Exited())
+}
+
 func TestAGuestRunsOnlyUnderItsLease(t *testing.T) {
 	v := newRig(t, process.TrackCompare).checking()
 	v.Lease(clock.Now().Add(50 * time.Millisecond))
