@@ -61,10 +61,22 @@ func (f osFile) control(op string, call func(fd int) error) error {
 }
 
 // Space returns the size of the file system that holds dir, and how much of it is free. Blocks that are reserved for others count as neither.
+// Where inodes can run out, each that is free vouches for only so many bytes.
 func Space(dir string) (size, free int64, err error) {
 	var fs unix.Statfs_t
 	if err := unix.Statfs(dir, &fs); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(fs.Blocks-fs.Bfree+fs.Bavail) * fs.Bsize, int64(fs.Bavail) * fs.Bsize, nil
+	size, free = spaceOf(fs)
+	return size, free, nil
+}
+
+const bytesPerInode = 1 << 20
+
+func spaceOf(fs unix.Statfs_t) (size, free int64) {
+	size, free = int64(fs.Blocks-fs.Bfree+fs.Bavail)*fs.Frsize, int64(fs.Bavail)*fs.Frsize
+	if fs.Files > 0 && fs.Ffree < uint64(free/bytesPerInode) {
+		free = int64(fs.Ffree) * bytesPerInode
+	}
+	return size, free
 }
