@@ -98,7 +98,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.copying, a.tidying = replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest, Cutover: a.anyCutover}, replica.Throttle{Loop: cfg.Loop, Rest: cfg.Rest}
 	a.failureDetector.a = a
 	a.orderRunner = newOrderRunner(a)
-	a.voucher = vouch.New(a.node, a.refresh)
+	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
 	a.stopped = lastStopped(cfg)
 	a.ledger = ledger.New(ledger.Config{

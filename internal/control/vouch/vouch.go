@@ -2,7 +2,8 @@
 //
 // A lease is measured on that clock, which may have stood still. But a successor runs only a whole lease after its site's ledger has
 // revoked the desktop (L2). So while another node holds a lease, none runs for any desktop that is not revoked in that node's ledger.
-// Asking it takes one round trip of the LAN, where a read barrier would wait for the leader's next heartbeat.
+// That node's clock may have stood still too, but a revocation took a majority of the voters. So one of any majority has a true lease, or knows.
+// Asking them takes one round trip of the LAN, where a read barrier would wait for the leader's next heartbeat.
 package vouch
 
 import (
@@ -14,14 +15,13 @@ import (
 )
 
 const (
-	// answerWithin is how long before a read barrier is taken too, and other nodes are asked the next time.
+	// answerWithin is how long before a read barrier is taken too.
 	answerWithin = 10 * time.Millisecond
 
 	catchUpPoll = time.Millisecond
-	askedAtOnce = 2
 )
 
-// Ask is for a node of the same site, which answers only while it holds a lease.
+// Ask is for a voter of the same site, which answers only while it holds a lease.
 type Ask struct{ Nonce uint64 }
 
 // Answer says how far that node's ledger has got.
@@ -31,7 +31,7 @@ type Answer struct{ Nonce, Index uint64 }
 type Voucher struct {
 	node    *port.Node
 	barrier func(done func(passed bool))
-	turn    int
+	votes   func(cluster.Node) bool
 
 	round *round // under way, and too old for those that come now
 	next  []func(bool)
@@ -40,11 +40,14 @@ type Voucher struct {
 type round struct {
 	nonce   uint64
 	waiters []func(bool)
+	silent  []cluster.Node // the other voters, until they answer
+	spared  int            // how many of those a majority can do without
+	index   uint64         // the highest in their answers
 }
 
 // New takes a function that waits for a read barrier which begins after the call, or for the end of the node's lease.
-func New(node *port.Node, barrier func(done func(passed bool))) *Voucher {
-	return &Voucher{node: node, barrier: barrier}
+func New(node *port.Node, votes func(cluster.Node) bool, barrier func(done func(passed bool))) *Voucher {
+	return &Voucher{node: node, votes: votes, barrier: barrier}
 }
 
 // Confirm calls done with true once this node's ledger has revoked every desktop whose successor may have run by now.
@@ -56,15 +59,15 @@ func (v *Voucher) Confirm(done func(bool)) {
 }
 
 func (v *Voucher) begin() {
-	r := &round{v.node.Rand.Uint64(), v.next}
+	voters := slices.DeleteFunc(slices.Clone(v.node.Roster.Nodes(v.node.Site())), func(n cluster.Node) bool { return !v.votes(n) })
+	r := &round{nonce: v.node.Rand.Uint64(), waiters: v.next, spared: (len(voters) - 1) / 2}
+	r.silent = slices.DeleteFunc(voters, func(n cluster.Node) bool { return n == v.node.Self.Node })
 	v.round, v.next = r, nil
-	others := slices.DeleteFunc(slices.Clone(v.node.Roster.Nodes(v.node.Site())), func(n cluster.Node) bool { return n == v.node.Self.Node })
-	for i := range min(askedAtOnce, len(others)) {
-		v.node.Send(others[(v.turn+i)%len(others)], Ask{r.nonce})
+	for _, voter := range r.silent {
+		v.node.Send(voter, Ask{r.nonce})
 	}
 	v.node.Loop.After(answerWithin, func() {
 		if v.round == r {
-			v.turn += askedAtOnce
 			v.barrier(func(passed bool) { v.end(r, passed) })
 		}
 	})
@@ -78,8 +81,11 @@ func (v *Voucher) Receive(from cluster.Node, msg any) {
 			v.node.Send(from, Answer{msg.Nonce, v.node.State().Index})
 		}
 	case Answer:
-		if v.round != nil && v.round.nonce == msg.Nonce {
-			v.catchUp(v.round, msg.Index)
+		if r := v.round; r != nil && r.nonce == msg.Nonce && len(r.silent) > r.spared {
+			r.silent, r.index = slices.DeleteFunc(r.silent, func(n cluster.Node) bool { return n == from }), max(r.index, msg.Index)
+			if len(r.silent) == r.spared {
+				v.catchUp(r, r.index)
+			}
 		}
 	}
 }

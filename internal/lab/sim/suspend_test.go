@@ -56,3 +56,31 @@ func TestNoNodeVouchesForAStaleDesktop(t *testing.T) {
 		}))
 	}
 }
+
+// The two share a hypervisor, and wake with no path to the others.
+func TestNodesThatAreSuspendedTogetherDoNotVouchForEachOther(t *testing.T) {
+	playOn(t, config{sites: []int{5}, failoverAfter: shortFailover}, *plays, func(s stage) {
+		s.tour("a/4")
+		s.run(soon)
+		s.stormy = true
+		stale := s.d.running()
+		var wakes []func()
+		for _, n := range []*node{stale.node, s.node("a/1")} {
+			stopped, suspension := n.clock(), n.pause()
+			wakes = append(wakes, func() {
+				n.origin -= n.clock() - stopped
+				suspension.heal()
+			})
+			for _, other := range []string{"a/2", "a/3", "a/5"} {
+				s.cut(string(n.name), other, bothWays)
+			}
+		}
+		s.until("the host is revoked", shortFailover+failoverWithin, func() bool { return s.record("a/2").Epoch > stale.epoch })
+		s.run(2 * consensus.Lease)
+		stale.retired = true
+		for _, wake := range wakes {
+			wake()
+		}
+		require.False(s, s.confirm(stale, 2*consensus.Lease))
+	})
+}
