@@ -100,7 +100,9 @@ func Open(cfg Config) (*Agent, error) {
 	a.orderRunner = newOrderRunner(a)
 	a.voucher = vouch.New(a.node, a.Votes, a.refresh)
 	a.guard, a.chimes = access.New(a.node, guardPort{a}, access.Config{Outbox: a.outbox, FS: cfg.SpillFS, AgesPath: path.Join(cfg.MarkDir, "ages")}), chimes{}
-	a.stopped = lastStopped(cfg)
+	if a.stopped = lastStopped(cfg); a.stopped.After(cfg.Loop.Wall()) { // after a quick restart
+		a.stopped = cfg.Loop.Wall()
+	}
 	a.ledger = ledger.New(ledger.Config{
 		Self: cfg.Self, Daemon: cfg.Rand.Uint64() | 1, Release: cfg.Release, Memory: cfg.Memory, Stopped: a.stopped, Sites: cfg.Roster.Sites(), Loop: cfg.Loop,
 		Submit:  func(entry []byte) { a.member.Submit(entry) },

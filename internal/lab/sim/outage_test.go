@@ -9,7 +9,6 @@ import (
 
 // The power goes at any phase of the nodes' probes of their disks. The host comes back with the others, or once they have given it up.
 func TestARebootAfterAPowerCutIsListedWithBoundsThatHold(t *testing.T) {
-	const blur = 250 * time.Millisecond // a boot is dated by its entry in the ledger, and clocks drift
 	for _, late := range []time.Duration{0, soon, 2 * large.failoverAfter} {
 		playOn(t, large, 2**plays, func(s stage) {
 			s.tour("a/4")
@@ -21,10 +20,27 @@ func TestARebootAfterAPowerCutIsListedWithBoundsThatHold(t *testing.T) {
 			}
 			s.node("a/4").crash()
 			s.run(soon + late)
-			s.rest()
-			listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
-			require.Less(s, listed.Length, s.d.longest+blur)
-			require.Greater(s, listed.Length+listed.Slack, s.d.longest-blur)
+			s.listsItsRebootTruly()
 		})
 	}
+}
+
+func TestARebootAfterAQuickRestartIsListedWithBoundsThatHold(t *testing.T) {
+	play(t, func(s stage) {
+		s.stormy = true
+		s.run(soon + s.between(0, soon))
+		for _, n := range s.site("a") {
+			s.after(500*time.Millisecond, n.crash().heal)
+		}
+		s.run(time.Second)
+		s.listsItsRebootTruly()
+	})
+}
+
+func (s stage) listsItsRebootTruly() {
+	const blur = 250 * time.Millisecond // a boot is dated by its entry in the ledger, and clocks drift
+	s.rest()
+	listed := s.d.record.Stalls[len(s.d.record.Stalls)-1]
+	require.Less(s, listed.Length, s.d.longest+blur)
+	require.Greater(s, listed.Length+listed.Slack, s.d.longest-blur)
 }
