@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // endOf returns what a client sees at the end of an answer, once it has sent the requests. A bare Close is what the kernel does for a process that dies.
@@ -56,9 +58,9 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 	require.ErrorIs(t, endOf(t, "unix", false, string(make([]byte, 2000))), syscall.ECONNRESET)
 }
 
-// This is a limit, which docs/guarantees.md argues.
-func TestAUnixClientThatHasSentNothingCannotBeReset(t *testing.T) {
-	require.NoError(t, endOf(t, "unix", false))
+func TestAUnixClientThatHasSentNothingIsReset(t *testing.T) {
+	end := endOf(t, "unix", false)
+	openbug.Shows(t, "unix-socket-never-reset", func(t openbug.T) { require.ErrorIs(t, end, syscall.ECONNRESET) })
 }
 
 func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {
