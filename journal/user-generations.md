@@ -9,8 +9,8 @@
 | A random ID for each user | Two desktops of one new user, created at once from a sheet, would get two IDs |
 | **A generation: one above any that the name has left behind** | Calls that cross agree, nothing is destroyed, and `--same-user` undoes a wrong guess |
 
-A desktop and each recorded token carry the generation. Data from before has generation 0, and a new user starts at 1. While a site is silent, a new generation is the date in seconds, so that it is none which that site knows.
+A desktop and each recorded token carry the generation. Data from before has generation 0, and a new user starts at 1. While a site is silent, or once one has been lost, a new generation is the date in seconds, so that it is none which that site knew. Calls that cross may then disagree, and a later restore give one of the user's desktops to nobody.
 
-`token issue` and `token revoke` still go by the name, since the desktops in use under one name are one person's. A restore keeps that so. `desktop recover` does not: a lost desktop comes back under its user's name, even if that has been given out again. It takes no token from the newcomer and gives them none, but the next token of that name opens both.
+`token issue` and `token revoke` still go by the name, since the desktops in use under one name are one person's. A restore or a recovery keeps that so, by giving the former user's desktop to nobody. It cannot while the newcomer's site is silent. The desktop then takes none of their tokens, but the next token of that name opens both.
 
 The ages and sweeps of tokens stay. Raising the generation at each revocation could replace them, but nodes of version 4 need them throughout an upgrade.

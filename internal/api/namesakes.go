@@ -18,11 +18,12 @@ type namesakes struct {
 	desktops []*apiv1.Desktop // deleted ones too
 	recorded []*apiv1.Token
 	silent   []string
+	bereaved bool // some site has been lost, and its desktops may yet be recovered
 }
 
 func (s *server) namesakes(ctx context.Context, user string) namesakes {
 	found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, WithTokens: true, WithDeleted: true})
-	return namesakes{user, found.GetDesktops(), found.GetTokens(), found.GetUnreachableSites()}
+	return namesakes{user, found.GetDesktops(), found.GetTokens(), found.GetUnreachableSites(), len(s.lostSites()) > 0}
 }
 
 // present returns the generation of each desktop that is in use, but for the named one.
@@ -33,6 +34,12 @@ func (n namesakes) present(except string) (generations []uint64) {
 		}
 	}
 	return generations
+}
+
+// succeeded reports whether the name has gone to someone other than the user of a desktop that has come back.
+func (n namesakes) succeeded(d *ledger.Desktop) bool {
+	others := n.present(d.Name)
+	return len(others) > 0 && !slices.Contains(others, d.Generation)
 }
 
 // latest returns the last generation that has left a trace.
@@ -65,7 +72,7 @@ func (n namesakes) generationFor(d *ledger.Desktop, same bool, now time.Time) ui
 		}
 		latest = max(latest, was.Generation)
 	}
-	if len(n.silent) > 0 { // which may know of later ones
+	if len(n.silent) > 0 || n.bereaved { // so there may be later ones
 		return max(latest+1, uint64(now.Unix()))
 	}
 	return latest + 1

@@ -164,6 +164,9 @@ func (s *server) recoverHere(ctx context.Context, lost *apiv1.LostDesktop, c *ap
 	if d.Presence != ledger.Resident || d.Spec.ID != lost.GetId() {
 		return nil, errDecided(d.Name)
 	}
+	if err := s.assignRecovered(ctx, d); err != nil {
+		return nil, err
+	}
 	if d.Host.Node != s.self || d.Deletion != nil { // the host alone knows how its boot goes
 		answer, err := s.GetDesktop(ctx, &apiv1.GetDesktopRequest{Name: d.Name, WithDeleted: true})
 		return &apiv1.RecoverDesktopResponse{Desktop: answer.GetDesktop()}, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
@@ -85,7 +84,7 @@ func (s *server) assignCreated(ctx context.Context, q *apiv1.AssignDesktopReques
 // If the name has a new user by now, it gives the desktop to nobody, and says so.
 func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice string, _ error) {
 	q, found := &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, s.namesakes(ctx, d.User)
-	if others := found.present(d.Name); len(others) > 0 && !slices.Contains(others, d.Generation) {
+	if found.succeeded(d) {
 		notice = fmt.Sprintf("%s belongs to nobody, since the name %s may have gone to someone else: see 'driftdesk desktop assign'", d.Name, d.User)
 		return notice, s.changeUnlessOvertaken(ctx, q, ledger.SetUser{Name: d.Name})
 	}
@@ -96,6 +95,15 @@ func (s *server) assignRestored(ctx context.Context, d *ledger.Desktop) (notice 
 	}
 	c.Undeleted = true
 	return "", s.changeUnlessOvertaken(ctx, q, c)
+}
+
+// assignRecovered gives a desktop that has just been recovered to nobody, if its user's name has a new user by now.
+// One that was handed over after its checkpoint has neither a generation nor tokens, and stays as it is.
+func (s *server) assignRecovered(ctx context.Context, d *ledger.Desktop) error {
+	if d.User == "" || !d.InUse() || d.AssignedSinceRestore() || d.Generation == 0 && len(d.Tokens) == 0 || !s.namesakes(ctx, d.User).succeeded(d) {
+		return nil
+	}
+	return s.changeUnlessOvertaken(ctx, &apiv1.AssignDesktopRequest{Name: d.Name, Seen: revisionOf(d)}, ledger.SetUser{Name: d.Name})
 }
 
 // changeUnlessOvertaken is the last step of another order, which has done its work even if a later one has chosen another user.

@@ -175,9 +175,12 @@ func printRecoveries(w io.Writer, all []*apiv1.Recoveries_Recovery) {
 		row := []string{r.GetLost().GetName(), either(r.GetDiscarded(), "discarded", "lost"), "", "", r.GetError()}
 		if d := r.GetDesktop(); d != nil {
 			row[1], row[2], row[3] = show.State(d.GetState()), d.GetHost(), show.Time(bestCheckpoint(r.GetLost()).GetAsOf())
-			if comesBackDeleted(r.GetLost()) {
+			switch {
+			case comesBackDeleted(r.GetLost()):
 				row[1], row[4] = "deleted", "it had been deleted, and no token opens it: see 'driftdesk desktop restore'"
-			} else if d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED {
+			case d.GetUser() == "" && bestCheckpoint(r.GetLost()).GetUser() != "":
+				row[4] = "it belongs to nobody, since its user may have left: see 'driftdesk desktop assign'"
+			case d.GetState() == apiv1.DesktopState_DESKTOP_STATE_STOPPED:
 				row[4] = "it was stopped, or its host lacks the memory: see 'driftdesk desktop start'"
 			}
 		}

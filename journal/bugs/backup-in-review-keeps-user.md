@@ -12,8 +12,9 @@
 |---|---|
 | Always carry the lost order out | A power cut after a real restore would undo what the operator had put right since |
 | Keep the user, and only end the tokens | The former user's next token, for any desktop, would open this one |
+| Give it to nobody | Tried. With right clocks too it takes the desktop from its rightful user, which the simulation's test refuses |
 | Count such assignments in each handover | It needs no clock, but a site in protocol version 3 would confirm the handover without the count |
 
 **Cost.** After a restore, an assignment and a second restart, all before the review has found the lost order, the user needs a new token. If the clocks went back as well, the desktop goes to the lost order's user, who has no token for it either.
 
-**Tests.** `TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack` in the simulation, and `TestDatesOrderAnAssignmentInAReviewAndALostOneButLeaveNoToken`.
+**Tests.** `TestABackupThatWasMadeInAReviewBringsNoEndedTokenBack` in the simulation, and `TestDatesOrderAnAssignmentInAReviewAndALostOneButLeaveNoToken`. `TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne` shows that dates still decide.

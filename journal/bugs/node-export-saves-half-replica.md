@@ -10,4 +10,4 @@
 
 **Cost.** A replica whose last change was the repair of a rotten block gets the warning too. If compaction had rewritten all of a catch-up's blocks and none came after, only a replica that began empty does.
 
-**Test.** `TestAStoreThatWasCatchingUpIsNotSalvagedAsWhole`.
+**Test.** `TestAStoreThatWasCatchingUpIsNotSalvagedAsWhole`. `TestAStoreThatWasCompactedAsItCaughtUpIsNotSalvagedAsWhole` shows the case that is still open. It needs a flag in a segment's summary, and so a new format of the store.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -83,4 +84,28 @@ func TestARestoreOfTheOnlySiteEndsItsTokens(t *testing.T) {
 		require.Equal(t, want, f.recorded(old))
 		require.Equal(t, Welcome, f.Desktop("ann").Standing(renewed))
 	}
+}
+
+func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {
+	var users []string
+	for _, assigned := range []int64{50, 150} {
+		f, name := newReviewFixture(t)
+		f.upgraded().coldStart()
+		f.assignAt(assigned, name, "kim")
+		f.coldStart()
+		lost := handedOver(name, "max", 5)
+		f.hear("b", lost)
+		f.answer("c", "d")
+		users = append(users, f.Desktop(name).User)
+	}
+	openbug.Shows(t, "backup-in-review-keeps-user", func(t openbug.T) { require.Equal(t, users[0], users[1]) })
+}
+
+func TestANodeWhoseClockIsBehindTakesNoExpiredToken(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	id := f.issue(0)
+	for _, node := range []cluster.Node{"a/2", "a/3"} {
+		require.NoError(t, f.tryAt(noon.Add(48*time.Hour), node, Barrier{}))
+	}
+	openbug.Shows(t, "expiry-by-node-clock", func(t openbug.T) { require.ErrorIs(t, f.check(id), pki.ErrExpired) })
 }

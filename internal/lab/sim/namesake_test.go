@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
@@ -39,5 +42,25 @@ func TestAHostDoesNotRefuseATokenByAnotherAskersFinding(t *testing.T) {
 				require.ErrorIs(s, verdict, want)
 			}
 		}
+	})
+}
+
+func TestAStrangerCannotTellThatADesktopIsAtASilentSite(t *testing.T) {
+	playOnce(t, func(s stage) {
+		s.rest()
+		_, id := pki.NewUserToken(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+		d, unused := s.node("b/1").daemon, "none"
+		for d.agent.State().Registrar(unused) == "a" {
+			unused += "x"
+		}
+		defer s.silence("b", "c")()
+		unreachable := func(name string) bool {
+			var refusal error
+			d.post(func() { d.agent.Directory().Vouch(name, id, func(_ directory.Located, err error) { refusal = err }) })
+			s.until("the search ends", 2*soon, func() bool { return refusal != nil })
+			return errors.Is(refusal, directory.ErrUnreachable)
+		}
+		want, got := unreachable(unused), unreachable(s.d.name)
+		openbug.Shows(t, "name-leaks-in-a-cut", func(t openbug.T) { require.Equal(t, want, got) })
 	})
 }
