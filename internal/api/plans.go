@@ -3,12 +3,14 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
 )
@@ -52,6 +54,30 @@ func (s *server) errIfUnread(ctx context.Context, order string, p *recovery.Plan
 // carriedOut ends the caller's reading.
 func (s *server) carriedOut(ctx context.Context, order string) {
 	s.readings.forget(reading{callerOf(ctx).Name, order})
+}
+
+// shareWithin is short, since a plan is read when some nodes are down.
+const shareWithin = 500 * time.Millisecond
+
+// ShareReadings needs no quorum, and so keeps them in memory.
+func (s *server) ShareReadings(ctx context.Context, q *apiv1.ShareReadingsRequest) (*apiv1.ShareReadingsResponse, error) {
+	if len(q.GetReadings()) == 0 {
+		return &apiv1.ShareReadingsResponse{Readings: s.shared.all()}, nil
+	}
+	for order, shown := range q.GetReadings() {
+		if shown == "" {
+			s.shared.forget(order)
+		} else {
+			s.shared.put(order, shown, readFor)
+		}
+	}
+	if len(callerOf(ctx).via) == 0 {
+		others := slices.DeleteFunc(slices.Concat(convert(s.sites(), s.Roster.Nodes)...), func(n cluster.Node) bool { return n == s.self })
+		gather(ctx, others, shareWithin, func(ctx context.Context, node cluster.Node) (*apiv1.ShareReadingsResponse, error) {
+			return atNode(ctx, s, node, peer.ShareReadings, q)
+		})
+	}
+	return new(apiv1.ShareReadingsResponse), nil
 }
 
 // applyNow is apply for an order that must not wait for a quorum to return. A leader that has just lost its own would keep the entry, so a barrier goes first.

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,18 +22,26 @@ import (
 // readFor is for how long --yes is held to a plan that was read.
 const readFor = 7 * 24 * time.Hour
 
+// exchangeWithin leaves time to pass over one silent node.
+const exchangeWithin = 8 * time.Second
+
 // readings are the plans that the user has been shown, one file for each in their cache folder.
-// They are kept here, and not at a node, since the nodes of a site that needs recovering come and go.
+// The nodes of a site that needs recovering come and go, so their copies serve only a machine that has none.
 type readings struct {
 	cmd    *cobra.Command
 	dir    string
 	err    error // why there is no folder
 	warned bool
+
+	api      *client.Client
+	atNode   func() map[string]string
+	unshared map[string]string
 }
 
 func openReadings(cmd *cobra.Command, api *client.Client) *readings {
 	cache, err := os.UserCacheDir()
-	r := &readings{cmd: cmd, dir: filepath.Join(cache, "driftdesk", "plans-"+api.Cluster()), err: err}
+	r := &readings{cmd: cmd, dir: filepath.Join(cache, "driftdesk", "plans-"+api.Cluster()), err: err, api: api, unshared: map[string]string{}}
+	r.atNode = sync.OnceValue(func() map[string]string { return r.exchange(nil) })
 	if err == nil {
 		files, _ := os.ReadDir(r.dir) // there is none until a plan has been read
 		for _, file := range files {
@@ -50,14 +60,33 @@ func (r *readings) path(order string) string {
 // get returns the lines that were kept for an order, if any.
 func (r *readings) get(order string) []string {
 	data, err := os.ReadFile(r.path(order))
-	if r.err != nil || err != nil {
-		return nil
+	if r.err == nil && err == nil {
+		return strings.Split(string(data), "\n")
+	} else if shown, ok := r.atNode()[order]; ok {
+		return strings.Split(shown, "\n")
 	}
-	return strings.Split(string(data), "\n")
+	return nil
+}
+
+// share gives the nodes what has been put.
+func (r *readings) share() {
+	if len(r.unshared) > 0 {
+		r.exchange(r.unshared)
+		r.unshared = map[string]string{}
+	}
+}
+
+// exchange holds up no recovery: a node that does not answer, or is of an earlier release, counts as one that has restarted.
+func (r *readings) exchange(shown map[string]string) map[string]string {
+	ctx, cancel := context.WithTimeout(r.cmd.Context(), exchangeWithin)
+	defer cancel()
+	answer, _ := r.api.ShareReadings(ctx, &apiv1.ShareReadingsRequest{Readings: shown})
+	return answer.GetReadings()
 }
 
 // put with no lines forgets the order.
 func (r *readings) put(order string, lines ...string) {
+	r.unshared[order] = strings.Join(lines, "\n")
 	err := r.err
 	if len(lines) == 0 {
 		if err == nil {
@@ -69,7 +98,7 @@ func (r *readings) put(order string, lines ...string) {
 		err = os.MkdirAll(r.dir, 0o700)
 	}
 	if err == nil {
-		err = vfs.WriteFile(vfs.OS, r.path(order), []byte(strings.Join(lines, "\n")))
+		err = vfs.WriteFile(vfs.OS, r.path(order), []byte(r.unshared[order]))
 	}
 	if err != nil && !r.warned {
 		r.warned = true
@@ -85,6 +114,7 @@ type planned interface {
 // heldToPlan makes the call that shows an order's plan, or with yes the one that carries it out within the risks that were last shown.
 func heldToPlan[Answer planned](cmd *cobra.Command, api *client.Client, order string, yes bool, call func(confirm bool, accepted []string) (Answer, error)) (Answer, error) {
 	r := openReadings(cmd, api)
+	defer r.share()
 	var accepted []string
 	if yes {
 		accepted = r.get(order)
@@ -125,7 +155,8 @@ func momentOf(d *apiv1.LostDesktop) string {
 func rootOf(d *apiv1.LostDesktop) string { return "disk " + bestCheckpoint(d).GetRoot() }
 
 func (r lostReading) keep(lost []*apiv1.LostDesktop) {
-	ids := []string{""} // so that an empty list is kept too
+	defer r.share()
+	ids := []string{"none"} // so that an empty list is kept too
 	for _, d := range lost {
 		r.put(r.desktop(d), momentOf(d), rootOf(d))
 		ids = append(ids, d.GetId())
@@ -151,6 +182,7 @@ func (r lostReading) worse(lost []*apiv1.LostDesktop, discard bool) (names []str
 
 // end forgets what has been carried out.
 func (r lostReading) end(done []*apiv1.Recoveries_Recovery) {
+	defer r.share()
 	left := false
 	for _, one := range done {
 		if one.GetError() == "" {

@@ -12,6 +12,6 @@ A required token from the preview was rejected, since it would break every scrip
 
 A plan that gave up nothing was at first left out: see [harmless-plan-binds-nothing](harmless-plan-binds-nothing.md).
 
-**Cost.** A few small files for a week. A plan that was read on another machine binds only through the daemon that showed it, as before.
+**Cost.** A few small files for a week. A plan that was read on another machine [bound only through the daemon that showed it](yes-unbound-to-plan.md).
 
 **Test.** `TestSiteRecoverIsHeldToThePlanThatAnotherNodeShowed` on real nodes, `TestSiteRecoverSendsThePlanThatWasRead` and `TestDesktopRecoverIsHeldToThePlanThatWasRead`.

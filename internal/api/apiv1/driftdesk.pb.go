@@ -13376,6 +13376,96 @@ func (x *ListSightingsResponse) GetSightings() []*Sighting {
 	return nil
 }
 
+type ShareReadingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What was shown, by order, both in the command's own words. An empty value forgets the order.
+	Readings      map[string]string `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareReadingsRequest) Reset() {
+	*x = ShareReadingsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareReadingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareReadingsRequest) ProtoMessage() {}
+
+func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareReadingsRequest.ProtoReflect.Descriptor instead.
+func (*ShareReadingsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+}
+
+func (x *ShareReadingsRequest) GetReadings() map[string]string {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+type ShareReadingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only if the request had none.
+	Readings      map[string]string `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareReadingsResponse) Reset() {
+	*x = ShareReadingsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareReadingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareReadingsResponse) ProtoMessage() {}
+
+func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareReadingsResponse.ProtoReflect.Descriptor instead.
+func (*ShareReadingsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+}
+
+func (x *ShareReadingsResponse) GetReadings() map[string]string {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
 type RecoverSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without it, nothing changes and the response says what would.
@@ -13392,7 +13482,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13404,7 +13494,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13417,7 +13507,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -13459,7 +13549,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13471,7 +13561,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13484,7 +13574,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -13512,7 +13602,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13524,7 +13614,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[188]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13567,7 +13657,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13579,7 +13669,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13639,7 +13729,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13651,7 +13741,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13714,7 +13804,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13726,7 +13816,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13771,7 +13861,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13783,7 +13873,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13850,7 +13940,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13862,7 +13952,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13923,7 +14013,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13935,7 +14025,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13978,7 +14068,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13990,7 +14080,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15099,7 +15189,17 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bat_sites\x18\x02 \x03(\tR\aatSites\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x15ListSightingsResponse\x124\n" +
-	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\x8c\x01\n" +
+	"\tsightings\x18\x01 \x03(\v2\x16.driftdesk.v1.SightingR\tsightings\"\xa1\x01\n" +
+	"\x14ShareReadingsRequest\x12L\n" +
+	"\breadings\x18\x01 \x03(\v20.driftdesk.v1.ShareReadingsRequest.ReadingsEntryR\breadings\x1a;\n" +
+	"\rReadingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x15ShareReadingsResponse\x12M\n" +
+	"\breadings\x18\x01 \x03(\v21.driftdesk.v1.ShareReadingsResponse.ReadingsEntryR\breadings\x1a;\n" +
+	"\rReadingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8c\x01\n" +
 	"\x12RecoverSiteRequest\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\tR\x04seen\x12%\n" +
@@ -15157,7 +15257,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10LAYER_STATE_GOOD\x10\x01\x12\x18\n" +
 	"\x14LAYER_STATE_REPAIRED\x10\x02\x12\x13\n" +
 	"\x0fLAYER_STATE_BAD\x10\x03\x12\x16\n" +
-	"\x12LAYER_STATE_ABSENT\x10\x042\xce.\n" +
+	"\x12LAYER_STATE_ABSENT\x10\x042\xa8/\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -15245,7 +15345,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fRecordSightings\x12$.driftdesk.v1.RecordSightingsRequest\x1a%.driftdesk.v1.RecordSightingsResponse\x12a\n" +
 	"\x10ListLostDesktops\x12%.driftdesk.v1.ListLostDesktopsRequest\x1a&.driftdesk.v1.ListLostDesktopsResponse\x12[\n" +
 	"\x0eRecoverDesktop\x12#.driftdesk.v1.RecoverDesktopRequest\x1a$.driftdesk.v1.RecoverDesktopResponse\x12R\n" +
-	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponse2h\n" +
+	"\vRecoverSite\x12 .driftdesk.v1.RecoverSiteRequest\x1a!.driftdesk.v1.RecoverSiteResponse\x12X\n" +
+	"\rShareReadings\x12\".driftdesk.v1.ShareReadingsRequest\x1a#.driftdesk.v1.ShareReadingsResponse2h\n" +
 	"\x0fForecastService\x12U\n" +
 	"\fForecastRush\x12!.driftdesk.v1.ForecastRushRequest\x1a\".driftdesk.v1.ForecastRushResponseB3Z1github.com/driftdesk/driftdesk/internal/api/apiv1b\x06proto3"
 
@@ -15262,7 +15363,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 197)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 201)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15454,36 +15555,40 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*Sighting)(nil),                   // 187: driftdesk.v1.Sighting
 	(*ListSightingsRequest)(nil),       // 188: driftdesk.v1.ListSightingsRequest
 	(*ListSightingsResponse)(nil),      // 189: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 190: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 191: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 192: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 193: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 194: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 195: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 196: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 197: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 198: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 199: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 200: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 201: driftdesk.v1.Readiness.Reason
-	nil,                                // 202: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	(*Recoveries_Recovery)(nil),        // 203: driftdesk.v1.Recoveries.Recovery
-	(*timestamppb.Timestamp)(nil),      // 204: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 205: google.protobuf.Duration
+	(*ShareReadingsRequest)(nil),       // 190: driftdesk.v1.ShareReadingsRequest
+	(*ShareReadingsResponse)(nil),      // 191: driftdesk.v1.ShareReadingsResponse
+	(*RecoverSiteRequest)(nil),         // 192: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 193: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 194: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 195: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 196: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 197: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 198: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 199: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 200: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 201: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 202: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 203: driftdesk.v1.Readiness.Reason
+	nil,                                // 204: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	(*Recoveries_Recovery)(nil),        // 205: driftdesk.v1.Recoveries.Recovery
+	nil,                                // 206: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	nil,                                // 207: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	(*timestamppb.Timestamp)(nil),      // 208: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 209: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
 	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	204, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	208, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	205, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	204, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	209, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	208, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	204, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	204, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	204, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	208, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	208, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	208, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -15492,108 +15597,108 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	205, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	205, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	209, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	209, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	204, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
-	204, // 24: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	204, // 25: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	204, // 26: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	204, // 27: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	208, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	208, // 24: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	208, // 25: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	208, // 26: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	208, // 27: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 28: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	204, // 29: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	204, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	204, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	205, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	205, // 33: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	208, // 29: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	208, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	208, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	209, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	209, // 33: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 34: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	204, // 35: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	204, // 36: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	205, // 37: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	205, // 38: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	208, // 35: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	208, // 36: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	209, // 37: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	209, // 38: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	74,  // 39: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	74,  // 40: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	205, // 41: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	209, // 41: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	36,  // 42: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	33,  // 43: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	205, // 44: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	209, // 44: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	35,  // 45: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 46: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	205, // 47: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	205, // 48: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	205, // 49: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	205, // 50: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	209, // 47: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	209, // 48: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	209, // 49: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	209, // 50: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	7,   // 51: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	39,  // 52: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	39,  // 53: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	34,  // 54: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	192, // 55: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	194, // 55: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	38,  // 56: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 57: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	44,  // 58: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
 	1,   // 59: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
 	34,  // 60: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	29,  // 61: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	204, // 62: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	204, // 63: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	208, // 62: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	208, // 63: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	34,  // 64: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	47,  // 65: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	204, // 66: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	205, // 67: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	208, // 66: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	209, // 67: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	48,  // 68: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	48,  // 69: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	205, // 70: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	204, // 71: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	204, // 72: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	204, // 73: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	204, // 74: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	205, // 75: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	209, // 70: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	208, // 71: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	208, // 72: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	208, // 73: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	208, // 74: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	209, // 75: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	51,  // 76: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	53,  // 77: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	34,  // 78: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	204, // 79: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	205, // 80: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	208, // 79: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	209, // 80: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	52,  // 81: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	52,  // 82: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	35,  // 83: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	205, // 84: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	205, // 85: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	205, // 86: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	209, // 84: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	209, // 85: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	209, // 86: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	51,  // 87: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	48,  // 88: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	204, // 89: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	205, // 90: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	208, // 89: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	209, // 90: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	57,  // 91: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	58,  // 92: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	56,  // 93: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	205, // 94: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	193, // 95: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	205, // 96: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	194, // 97: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	209, // 94: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	195, // 95: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	209, // 96: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	196, // 97: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	50,  // 98: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	61,  // 99: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	34,  // 100: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	62,  // 101: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	62,  // 102: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	204, // 103: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	208, // 103: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	66,  // 104: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	65,  // 105: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	204, // 106: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	204, // 107: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	208, // 106: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	208, // 107: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	69,  // 108: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	70,  // 109: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	71,  // 110: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	195, // 111: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	196, // 112: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	204, // 113: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	205, // 114: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	205, // 115: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	204, // 116: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	204, // 117: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	197, // 111: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	198, // 112: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	208, // 113: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	209, // 114: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	209, // 115: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	208, // 116: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	208, // 117: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	75,  // 118: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	7,   // 119: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	197, // 120: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	198, // 121: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	199, // 120: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	200, // 121: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	27,  // 122: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 123: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	27,  // 124: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -15611,205 +15716,209 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	32,  // 136: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
 	28,  // 137: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 138: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	205, // 139: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	209, // 139: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	28,  // 140: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 141: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	205, // 142: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	209, // 142: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	29,  // 143: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	30,  // 144: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 145: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	30,  // 146: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	28,  // 147: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	30,  // 148: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	205, // 149: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	205, // 150: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	199, // 151: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	200, // 152: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	209, // 149: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	209, // 150: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	201, // 151: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	202, // 152: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	34,  // 153: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 154: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	34,  // 155: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	205, // 156: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	205, // 157: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	205, // 158: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	204, // 159: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	209, // 156: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	209, // 157: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	209, // 158: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	208, // 159: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	148, // 160: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
 	148, // 161: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	204, // 162: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	208, // 162: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
 	28,  // 163: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	28,  // 164: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	32,  // 165: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	202, // 166: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	204, // 166: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
 	32,  // 167: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
 	32,  // 168: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	204, // 169: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	205, // 170: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	208, // 169: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	209, // 170: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
 	28,  // 171: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	205, // 172: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	209, // 172: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
 	32,  // 173: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
 	173, // 174: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
 	176, // 175: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
 	177, // 176: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	204, // 177: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	208, // 177: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
 	177, // 178: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
 	176, // 179: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
 	176, // 180: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
 	28,  // 181: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	203, // 182: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	205, // 182: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
 	187, // 183: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
 	176, // 184: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
 	187, // 185: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	27,  // 186: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	66,  // 187: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	201, // 188: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	176, // 189: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 190: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	78,  // 191: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	128, // 192: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	76,  // 193: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 194: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 195: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 196: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 197: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 198: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 199: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	63,  // 200: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	67,  // 201: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	72,  // 202: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	80,  // 203: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	82,  // 204: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	84,  // 205: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	99,  // 206: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	86,  // 207: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	88,  // 208: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	95,  // 209: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	90,  // 210: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	92,  // 211: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	97,  // 212: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	101, // 213: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	102, // 214: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	105, // 215: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	107, // 216: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	109, // 217: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	111, // 218: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	113, // 219: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	115, // 220: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	117, // 221: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	119, // 222: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	121, // 223: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	123, // 224: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	130, // 225: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	132, // 226: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	134, // 227: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	136, // 228: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	138, // 229: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	140, // 230: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	142, // 231: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	144, // 232: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	146, // 233: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	149, // 234: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	151, // 235: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	153, // 236: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	155, // 237: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	157, // 238: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	159, // 239: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	161, // 240: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	163, // 241: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	165, // 242: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	167, // 243: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	169, // 244: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	171, // 245: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 246: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 247: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 248: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 249: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 250: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 251: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 252: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 253: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	174, // 254: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	188, // 255: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	178, // 256: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	185, // 257: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	180, // 258: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	182, // 259: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	190, // 260: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	59,  // 261: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 262: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	129, // 263: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 264: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 265: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 266: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 267: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 268: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 269: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 270: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 271: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 272: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 273: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 274: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 275: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	85,  // 276: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	100, // 277: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	87,  // 278: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	89,  // 279: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	96,  // 280: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	91,  // 281: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	93,  // 282: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	98,  // 283: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	104, // 284: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	103, // 285: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	106, // 286: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	108, // 287: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	110, // 288: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	112, // 289: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	114, // 290: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	116, // 291: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	118, // 292: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	120, // 293: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	122, // 294: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	124, // 295: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	131, // 296: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	133, // 297: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	135, // 298: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	137, // 299: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	139, // 300: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	141, // 301: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	143, // 302: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	145, // 303: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	147, // 304: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	150, // 305: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	152, // 306: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	154, // 307: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	156, // 308: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	158, // 309: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	160, // 310: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	162, // 311: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	164, // 312: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	166, // 313: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	168, // 314: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	170, // 315: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	172, // 316: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 317: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 318: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 319: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 320: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 321: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 322: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 323: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 324: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	175, // 325: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	189, // 326: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	179, // 327: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	186, // 328: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	181, // 329: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	183, // 330: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	191, // 331: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	60,  // 332: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	262, // [262:333] is the sub-list for method output_type
-	191, // [191:262] is the sub-list for method input_type
-	191, // [191:191] is the sub-list for extension type_name
-	191, // [191:191] is the sub-list for extension extendee
-	0,   // [0:191] is the sub-list for field type_name
+	206, // 186: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	207, // 187: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	27,  // 188: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	66,  // 189: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	203, // 190: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	176, // 191: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 192: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	78,  // 193: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	128, // 194: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	76,  // 195: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	37,  // 196: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	40,  // 197: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	42,  // 198: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	45,  // 199: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	49,  // 200: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	54,  // 201: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	63,  // 202: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	67,  // 203: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	72,  // 204: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	80,  // 205: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	82,  // 206: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	84,  // 207: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	99,  // 208: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	86,  // 209: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	88,  // 210: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	95,  // 211: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	90,  // 212: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	92,  // 213: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	97,  // 214: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	101, // 215: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	102, // 216: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	105, // 217: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	107, // 218: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	109, // 219: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	111, // 220: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	113, // 221: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	115, // 222: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	117, // 223: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	119, // 224: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	121, // 225: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	123, // 226: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	130, // 227: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	132, // 228: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	134, // 229: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	136, // 230: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	138, // 231: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	140, // 232: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	142, // 233: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	144, // 234: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	146, // 235: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	149, // 236: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	151, // 237: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	153, // 238: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	155, // 239: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	157, // 240: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	159, // 241: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	161, // 242: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	163, // 243: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	165, // 244: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	167, // 245: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	169, // 246: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	171, // 247: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 248: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 249: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 250: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 251: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 252: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 253: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 254: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 255: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	174, // 256: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	188, // 257: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	178, // 258: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	185, // 259: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	180, // 260: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	182, // 261: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	192, // 262: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	190, // 263: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	59,  // 264: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	79,  // 265: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	129, // 266: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	77,  // 267: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	38,  // 268: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	41,  // 269: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	43,  // 270: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	46,  // 271: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	50,  // 272: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	55,  // 273: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	64,  // 274: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	68,  // 275: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	73,  // 276: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	81,  // 277: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	83,  // 278: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	85,  // 279: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	100, // 280: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	87,  // 281: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	89,  // 282: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	96,  // 283: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	91,  // 284: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	93,  // 285: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	98,  // 286: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	104, // 287: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	103, // 288: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	106, // 289: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	108, // 290: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	110, // 291: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	112, // 292: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	114, // 293: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	116, // 294: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	118, // 295: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	120, // 296: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	122, // 297: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	124, // 298: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	131, // 299: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	133, // 300: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	135, // 301: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	137, // 302: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	139, // 303: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	141, // 304: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	143, // 305: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	145, // 306: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	147, // 307: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	150, // 308: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	152, // 309: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	154, // 310: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	156, // 311: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	158, // 312: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	160, // 313: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	162, // 314: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	164, // 315: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	166, // 316: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	168, // 317: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	170, // 318: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	172, // 319: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 320: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 321: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 322: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 323: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 324: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 325: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 326: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 327: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	175, // 328: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	189, // 329: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	179, // 330: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	186, // 331: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	181, // 332: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	183, // 333: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	193, // 334: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	191, // 335: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	60,  // 336: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	265, // [265:337] is the sub-list for method output_type
+	193, // [193:265] is the sub-list for method input_type
+	193, // [193:193] is the sub-list for extension type_name
+	193, // [193:193] is the sub-list for extension extendee
+	0,   // [0:193] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -15840,7 +15949,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   197,
+			NumMessages:   201,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -232,3 +232,21 @@ func TestDeclareLostGivesUpNoDesktopThatItsPlanDidNotList(t *testing.T) {
 	require.Contains(t, w.fails(refused, "site", "declare-lost", "south", "--yes"), "bob")
 	w.must("site", "declare-lost", "south", "--yes")
 }
+
+func TestAPlanBindsAYesFromAnotherMachineAtAnotherNode(t *testing.T) {
+	w := onLoopback(t)
+	w.must("image", "push", "base", "--site", "south")
+	restart := w.hit(w.Kill, w.Nodes(south)...)
+	w.on("north/1").must("site", "declare-lost", "south")
+	restart()
+	w.whole()
+	move(w.idle("bob"), south)
+	w.hit(w.Kill, w.Nodes(south)...)
+	cache, err := os.UserCacheDir()
+	require.NoError(t, err)
+	plans := filepath.Join(cache, "driftdesk", "plans-"+w.api.Cluster())
+	require.DirExists(t, plans)
+	require.NoError(t, os.RemoveAll(plans))
+	require.Contains(t, w.on("west/2").fails(refused, "site", "declare-lost", "south", "--yes"), "bob")
+	w.on("west/2").must("site", "declare-lost", "south", "--yes")
+}
