@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
@@ -35,4 +37,12 @@ func TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw(t *testing.T) {
 	disk, err := open(path)
 	require.NoError(t, err)
 	require.NoError(t, disk.Close())
+}
+
+func TestUnstructuredDataThatIsCutBetweenSectorsIsRefused(t *testing.T) {
+	disk, err := diskFileFlag(new(cobra.Command))(writeFile(t, make([]byte, 1<<20)[:300<<10]))
+	if err == nil {
+		defer disk.Close()
+	}
+	openbug.Shows(t, "truncated-raw-imported", func(t openbug.T) { require.Error(t, err) })
 }

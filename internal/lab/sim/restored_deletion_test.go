@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestADeletionFromABackupDoesNotRunOut(t *testing.T) {
@@ -18,7 +21,7 @@ func TestADeletionFromABackupDoesNotRunOut(t *testing.T) {
 				play(t, func(s stage) {
 					require.NoError(s, s.wait(s.d.trash(keep)))
 					s.run(time.Second)
-					backups := s.backups()
+					backups := s.diskImages()
 					require.NoError(s, s.wait(since(s)))
 					s.run(2 * time.Second)
 					s.powerCut("a", func(n *node) { n.fs = backups[n] })
@@ -58,4 +61,34 @@ func TestADeletionSparesALaterCheckpointAtASiteThatCannotYetJudgeIt(t *testing.T
 		s.hasSetLaterAside(s.site("b")[1:]...)
 		s.d.remove()
 	})
+}
+
+// diskImages are backups whose files cannot be told from the originals.
+func (w *world) diskImages() map[*node]*memfs.FS {
+	images := map[*node]*memfs.FS{}
+	for _, n := range w.nodes {
+		images[n] = n.fs.Snapshot()
+		images[n].Crash(w.rand)
+	}
+	return images
+}
+
+func TestADeletionFromABackupOfTheOnlySiteDoesNotRunOut(t *testing.T) {
+	copiesAfter := func(backUp func(*world) map[*node]*memfs.FS) (left int) {
+		playOn(t, config{sites: []int{3}, failoverAfter: shortFailover}, 1, func(s stage) {
+			require.NoError(s, s.wait(s.d.trash(8*time.Second)))
+			s.run(time.Second)
+			backups := backUp(s.world)
+			require.NoError(s, s.wait(s.d.restore()))
+			s.run(2 * time.Second)
+			s.d.givenUp = true // so that this test judges its end, and not the world
+			s.powerCut("a", func(n *node) { n.fs = backups[n] })
+			s.run(time.Minute)
+			left = len(s.copies(""))
+		})
+		return left
+	}
+	require.NotZero(t, copiesAfter((*world).backups))
+	left := copiesAfter((*world).diskImages)
+	openbug.Shows(t, "restored-deletion-runs-out", func(t openbug.T) { require.NotZero(t, left) })
 }
