@@ -17,6 +17,10 @@ const (
 	usualGap   = 100 * time.Millisecond
 )
 
+// longestStep is the most that one load puts the clocks forward. Later ones make up the rest. Linux reads 32 bits
+// of the HPET, and takes over 21 s between two readings for a step back, after which its timers wait for the counter to come round.
+const longestStep = 15 * time.Second
+
 // In the stream, the clocks follow this name and version, with numbers in big-endian order:
 //
 //	cycles:8  unused:8  nanoseconds:8
@@ -57,7 +61,7 @@ func (k *timekeeper) advance(stream []byte, saved reading, now clock.Time, wall 
 		gap = usualGap
 	}
 	due := max(saved.due, shown) + gap
-	k.origin = now.Add(-due)
+	k.origin, due = now.Add(-due), min(due, shown+longestStep)
 	// Both have counted from zero and only while the machine ran, so their ratio is the rate of its cycle counter.
 	binary.BigEndian.PutUint64(timer, cycles+uint64(float64(cycles)/float64(shown)*float64(due-shown)))
 	binary.BigEndian.PutUint64(timer[16:], uint64(due))

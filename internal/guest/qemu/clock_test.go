@@ -35,3 +35,18 @@ func TestALoadPutsTheClocksForwardByAllThatTheyHaveLost(t *testing.T) {
 		require.Equal(t, c.want+time.Minute, k.read(now.Add(time.Minute), saved).due, name)
 	}
 }
+
+func TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack(t *testing.T) {
+	const halfTheHPET = 1 << 31 * 10 * time.Nanosecond
+	shown, wall, now := 100*time.Second, time.Unix(1e9, 0), clock.Time(time.Hour)
+	stream := binary.BigEndian.AppendUint64([]byte(timerSection+"\x00-cycles-unused-"), uint64(shown))
+	saved := reading{shown + 40*time.Second, wall.UnixNano()}
+	for range 3 {
+		var k timekeeper
+		k.advance(stream, saved, now, wall)
+		next := time.Duration(binary.BigEndian.Uint64(stream[len(stream)-8:]))
+		require.Less(t, next-shown, halfTheHPET)
+		shown, saved = next, k.read(now, wall)
+	}
+	require.Equal(t, 140*time.Second, shown)
+}
