@@ -51,6 +51,9 @@ type emulator struct {
 	monitor   *qmp.Client
 	asking    sync.Mutex // held while monitor is in use by aside
 	cpus      int
+	disk      string // as QEMU is told of it
+	extras    []qmp.Args
+	replugged time.Time              // when the last device that has been put back was ejected
 	complaint lastBytes              // its standard error
 	haltedIn  atomic.Pointer[string] // the state for which it was killed
 
@@ -95,6 +98,7 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 		return nil, err
 	}
 	e := &emulator{cmd: confined(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
+	e.disk, e.extras = s.disk(), s.extras(s.bootModel())
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -197,6 +201,7 @@ func (e *emulator) resume() error { return e.monitor.Execute("cont", nil, nil) }
 func (e *emulator) stop() error {
 	e.asking.Lock()
 	defer e.asking.Unlock()
+	defer e.replug()
 	return e.monitor.Execute("stop", nil, nil)
 }
 
@@ -235,6 +240,7 @@ func (e *emulator) save(d *devices) error {
 
 // load is for an arriving machine, once. It adds the extra devices, and then gives all their state.
 func (e *emulator) load(ctx context.Context, extras []qmp.Args, d *devices, edit func(plain []byte)) error {
+	e.extras = extras
 	for _, device := range extras {
 		if err := e.monitor.Execute("device_add", device, nil); err != nil {
 			return fmt.Errorf("%w: %w", errNoDevice, err)

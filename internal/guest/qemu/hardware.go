@@ -56,13 +56,17 @@ func (s spec) extras(m model) []qmp.Args {
 	return slices.Concat(added[:m+1]...)
 }
 
+func (s spec) disk() string {
+	// With a geometry given, QEMU does not read the disk to guess one, before it has a lease.
+	const heads, sectors = 16, 63
+	cylinders := min(max(s.Config.DiskBytes/512/heads/sectors, 2), 16383)
+	return fmt.Sprintf("virtio-blk-pci,addr=2,drive=disk,bootindex=0,write-cache=off,rerror=enospc,werror=enospc,cyls=%d,heads=%d,secs=%d", cylinders, heads, sectors)
+}
+
 // arguments describes the virtual machine. A running guest moves only between nodes that describe it alike,
 // so the machine's type and processor are fixed, at ones that every supported QEMU and accelerator has.
 func (s spec) arguments(cpus int) []string {
 	ram := s.Config.MemoryBytes - Reserve
-	// With a geometry given, QEMU does not read the disk to guess one, before it has a lease.
-	const heads, sectors = 16, 63
-	cylinders := min(max(s.Config.DiskBytes/512/heads/sectors, 2), 16383)
 	accelerator := s.Accelerator
 	if accelerator == "tcg" {
 		// With a thread for each processor, QEMU can go on running code that another processor has changed.
@@ -77,7 +81,7 @@ func (s spec) arguments(cpus int) []string {
 		"-m", fmt.Sprintf("%dB", ram),
 		"-object", fmt.Sprintf("memory-backend-file,id=ram,size=%d,share=on,mem-path=/proc/self/fd/%d", ram, ramFD),
 		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d,discard=unmap", diskFD),
-		"-device", fmt.Sprintf("virtio-blk-pci,drive=disk,bootindex=0,write-cache=off,rerror=enospc,werror=enospc,cyls=%d,heads=%d,secs=%d", cylinders, heads, sectors),
+		"-device", s.disk(),
 		"-blockdev", "driver=file,node-name=seed,read-only=on,filename=" + seedFile,
 		"-netdev", fmt.Sprintf("socket,id=lan,fd=%d", cardFD),
 		"-uuid", identityOf(s.Config).uuid(),

@@ -47,6 +47,7 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		v.qemu.aside(func() {
 			w.halted.Store(v.qemu.revive())
 			w.noteRestart(v.qemu)
+			v.qemu.replug()
 			if w.missed.Store(0); asleep {
 				v.qemu.wake()
 			}
