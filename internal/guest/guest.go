@@ -136,6 +136,9 @@ type Guest interface {
 	// It fails if the guest is resumed or ends first, or cannot put all its state in its memory. That does the guest no harm.
 	Still(ctx context.Context) error
 
+	// Answer waits for a sign that the process is alive, and would act on Resume. An Emulator gives that by Restore instead.
+	Answer(ctx context.Context) error
+
 	// SetNote has a paused guest keep a few hundred bytes for any daemon, until it is resumed. It does not block.
 	SetNote([]byte)
 

@@ -63,6 +63,7 @@ const (
 	Checkpoint Request = iota
 	Restore
 	PressPowerButton
+	Answer
 	requests
 
 	maxRequests = 8

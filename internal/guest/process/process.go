@@ -245,6 +245,13 @@ func (p *process) Ask(ctx context.Context, e Request) error {
 	})
 }
 
+func (p *process) Answer(ctx context.Context) error {
+	if !p.Takes(Answer) { // a tenant of a process that an earlier release started
+		return nil
+	}
+	return p.Ask(ctx, Answer)
+}
+
 func (p *process) LastStop() (length time.Duration) {
 	p.steer(func(c Control) { length = time.Duration(c.stop.Load()) })
 	return length

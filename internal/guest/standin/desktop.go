@@ -111,6 +111,7 @@ func (d *desktop) loop(ctx context.Context) error {
 		if err := d.takeNews(ctx); err != nil {
 			return err
 		}
+		_ = d.control.Attend(process.Answer, func() error { return nil })
 		p := d.control.Permit()
 		wait, err := d.turn(ctx, p)
 		if err != nil {

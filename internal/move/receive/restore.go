@@ -23,14 +23,20 @@ func awaitWarmUp(e guest.Emulator) clock.Time {
 	return at
 }
 
-// restoreWithin keeps an emulator that hangs from holding its session for ever.
+// restoreWithin keeps a process that hangs from holding its session for ever.
 const restoreWithin = 5 * time.Second
 
 // restore readies the held process to run, which must be certain before READY.
 func (in *intake) restore(ctx context.Context, image *site.Image) error {
-	e := in.loader.Guest().Emulator()
-	if e == nil {
+	held := in.loader.Guest()
+	if held == nil {
 		return nil
+	}
+	e := held.Emulator()
+	if e == nil {
+		ctx, cancel := context.WithTimeoutCause(ctx, restoreWithin, errors.New("the process that was to continue the desktop does not answer"))
+		defer cancel()
+		return held.Answer(ctx)
 	}
 	in.loader.Spent = true
 	err := restoreEmulator(ctx, e, image)
