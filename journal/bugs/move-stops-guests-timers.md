@@ -8,6 +8,6 @@
 
 **Fix.** One load makes up at most 15 s, and the rest is carried to later ones. That leaves 6 s for which the guest may have been idle. QEMU's clocks can be set only by a load, so one move cannot make two steps.
 
-**Cost.** After a longer loss the clock stays behind until further moves, or NTP. A step of 2 s would also suit `acpi_pm`, but would take four moves for 8 s. A guest that chooses that source can still have its timers wait for up to 2.3 s.
+**Still open.** After a longer loss the clock stays behind until further moves, or NTP. A step of 2 s would also suit `acpi_pm`, but would take four moves for 8 s. A guest that chooses that source can still have its timers wait for up to 2.3 s.
 
 **Test.** `TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack`, which failed before.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestALoadPutsTheClocksForwardByAllThatTheyHaveLost(t *testing.T) {
@@ -41,12 +42,15 @@ func TestALongLossIsMadeUpInStepsThatNoGuestTakesForAStepBack(t *testing.T) {
 	shown, wall, now := 100*time.Second, time.Unix(1e9, 0), clock.Time(time.Hour)
 	stream := binary.BigEndian.AppendUint64([]byte(timerSection+"\x00-cycles-unused-"), uint64(shown))
 	saved := reading{shown + 40*time.Second, wall.UnixNano()}
-	for range 3 {
+	for move := range 3 {
 		var k timekeeper
 		k.advance(stream, saved, now, wall)
 		next := time.Duration(binary.BigEndian.Uint64(stream[len(stream)-8:]))
 		require.Less(t, next-shown, halfTheHPET)
 		shown, saved = next, k.read(now, wall)
+		if move == 0 {
+			openbug.Shows(t, "move-stops-guests-timers", func(t openbug.T) { require.Equal(t, saved.due, shown, "one move has not made it all up") })
+		}
 	}
 	require.Equal(t, 140*time.Second, shown)
 }
