@@ -51,6 +51,9 @@ type Revocations struct {
 	Swept   map[uint64]time.Time `cbor:",omitempty"` // when each sweep was heard of, by its ID
 	Unswept map[string]time.Time `cbor:",omitempty"` // likewise for those that a lost site missed, by unsweptKey
 
+	// Dates has each node's date when it last changed these or a user's record.
+	Dates map[cluster.Node]time.Time `cbor:",omitempty"`
+
 	// Unwitnessed are the tokens that were live when a cluster's only site last restarted. The slice is replaced, never changed.
 	Unwitnessed []pki.TokenID `cbor:",omitempty"`
 }
@@ -96,10 +99,23 @@ func (c Revoke) apply(t *txn) error {
 		return slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && known.ends(d.User, token) })
 	}, func(d *Desktop) { known.enforce(&d.Access) })
 	t.enforceOnUsers()
-	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(t.now) })
-	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(t.now) })
-	t.forgetSweeps()
+	past := t.surelyPast()
+	maps.DeleteFunc(known.Tokens, func(id pki.TokenID, _ bool) bool { return Revocation{Token: id}.spent(past) })
+	maps.DeleteFunc(known.Users, func(_ string, before time.Time) bool { return Revocation{Before: before}.spent(past) })
+	t.forgetSweeps(past)
 	return nil
+}
+
+// surelyPast returns a date that two nodes' clocks have reached. Only that lets anything be forgotten, since one may be ahead.
+func (t *txn) surelyPast() time.Time {
+	if t.Version < Version5 {
+		return t.now
+	}
+	t.Revoked.Dates = with(t.Revoked.Dates, t.by.Node, t.now)
+	if dates := slices.SortedFunc(maps.Values(t.Revoked.Dates), time.Time.Compare); len(dates) > 1 {
+		return dates[len(dates)-2]
+	}
+	return time.Time{}
 }
 
 func (t *txn) owe(r Revocation, sites []cluster.Site) {

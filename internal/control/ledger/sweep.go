@@ -108,9 +108,9 @@ func (t *txn) noteUnswept(lost cluster.Site, sweep Sweep) {
 func unsweptKey(site cluster.Site, user string) string { return string(site) + " " + user }
 
 // forgetSweeps drops the sweeps whose tokens are long expired.
-func (t *txn) forgetSweeps() {
-	maps.DeleteFunc(t.Revoked.Swept, func(_ uint64, at time.Time) bool { return Revocation{Before: at}.spent(t.now) })
-	maps.DeleteFunc(t.Revoked.Unswept, func(_ string, at time.Time) bool { return Revocation{Before: at}.spent(t.now) })
+func (t *txn) forgetSweeps(past time.Time) {
+	maps.DeleteFunc(t.Revoked.Swept, func(_ uint64, at time.Time) bool { return Revocation{Before: at}.spent(past) })
+	maps.DeleteFunc(t.Revoked.Unswept, func(_ string, at time.Time) bool { return Revocation{Before: at}.spent(past) })
 }
 
 // followTokens keeps the tokens of a desktop that leaves, and sweeps those of one that is recovered, on its lost site's behalf.

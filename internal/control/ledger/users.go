@@ -22,17 +22,17 @@ func (s *State) UserRegistrars(user string) []cluster.Site { return s.Registrars
 
 // remember merges tokens into a user's record, and reports whether any was new.
 func (t *txn) remember(user string, tokens []Token) (news bool) {
-	record := Access{User: user, Tokens: slices.Clone(t.Users[user])}
+	record, past := Access{User: user, Tokens: slices.Clone(t.Users[user])}, t.surelyPast()
 	for _, token := range tokens {
 		if t.Version < Version5 {
 			token.Generation = 0
 		}
-		if token.Live(t.now) && record.Standing(token.ID) == Stranger {
+		if token.Live(past) && record.Standing(token.ID) == Stranger {
 			record.Tokens, news = append(record.Tokens, token), true
 		}
 	}
 	t.Revoked.enforce(&record)
-	kept := slices.DeleteFunc(record.Tokens, func(token Token) bool { return token.ID.Expired(t.now) })
+	kept := slices.DeleteFunc(record.Tokens, func(token Token) bool { return token.ID.Expired(past) })
 	if len(kept) > maxUserTokens {
 		kept = slices.DeleteFunc(kept, func(token Token) bool { return token.Revoked })
 	}
@@ -78,9 +78,10 @@ func (t *txn) registerAll() {
 
 // enforceOnUsers marks what has been revoked in every record, and drops what has expired.
 func (t *txn) enforceOnUsers() {
+	past := t.surelyPast()
 	for user, tokens := range t.Users {
 		if slices.ContainsFunc(tokens, func(token Token) bool {
-			return token.ID.Expired(t.now) || !token.Revoked && t.Revoked.ends(user, token)
+			return token.ID.Expired(past) || !token.Revoked && t.Revoked.ends(user, token)
 		}) {
 			t.remember(user, nil)
 		}

@@ -36,6 +36,7 @@ func TestAUsersRecordFollowsRevocationsAndExpiry(t *testing.T) {
 	require.NoError(t, f.at(0, news))
 	require.Equal(t, Banned, f.recorded(id))
 	require.NoError(t, f.at(25*time.Hour, Revoke{}))
+	require.NoError(t, f.tryAt(noon.Add(25*time.Hour), "a/2", Revoke{}))
 	require.Nil(t, f.Users)
 }
 
@@ -62,4 +63,13 @@ func TestNoTokenIsTakenFromASiteThatIsOwedASweep(t *testing.T) {
 	f.do(Delivered{Site: "b", Revocations: sweep})
 	require.NoError(t, f.at(0, news))
 	require.Equal(t, Welcome, f.recorded(id))
+}
+
+func TestOneClockThatIsAheadForgetsNoTokenAndNoRevocation(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	kept, ended := f.issue(0), f.issue(0)
+	require.NoError(t, f.at(0, Revoke{Revocations: []Revocation{{Token: ended}}}))
+	require.NoError(t, f.at(2*pki.MaxUserTokenLife, Revoke{}))
+	require.Equal(t, Welcome, f.recorded(kept))
+	require.True(t, f.Revoked.Tokens[ended])
 }
