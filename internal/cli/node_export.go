@@ -55,6 +55,8 @@ It needs no cluster, and changes nothing there. Of a damaged copy it saves what 
 			}
 			if c := got.Checkpoint; c != nil {
 				show.Line(out, "it is a checkpoint, of the disk as it was at %s, in epoch %d", show.Time(timestamppb.New(c.At)), c.Epoch)
+			} else if got.Label != nil && got.Label.Standby {
+				show.Line(out, "it is a standby with no checkpoint, so it is a mixture of moments, and some blocks may be the image's: prefer any other copy")
 			} else {
 				show.Line(out, "its position is %d.%d.%d; of one site's replicas, the highest is the latest", got.Position.Term.Epoch, got.Position.Term.Index, got.Position.Seq)
 			}

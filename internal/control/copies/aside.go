@@ -116,7 +116,7 @@ func (s *asides) move(dir string, doubt ledger.Doubt, rec *ledger.Desktop) (move
 	if err = fs.Rename(dir, path.Join(s.dir(), folder)); err == nil {
 		moved = new(readAside(fs, s.dir(), folder))
 		if moved.label == nil && moved.ID == rec.Spec.ID && rec.Spec.DiskBytes > 0 {
-			moved.label = &Label{rec.Name, rec.User, rec.Spec}
+			moved.label = labelOf(rec, nil)
 			_ = moved.label.write(fs, path.Join(s.dir(), folder)) // without one, the next daemon keeps all layers
 		}
 	} else if !errors.Is(err, os.ErrNotExist) {

@@ -19,6 +19,9 @@ const labelFile = "label"
 type Label struct {
 	Name, User string
 	ledger.Spec
+
+	// Standby means that the desktop is at another site, so that only a checkpoint here is a disk that it had.
+	Standby bool `json:",omitempty"`
 }
 
 // ReadLabel reads the label of a desktop's folder.
@@ -49,14 +52,14 @@ func (l Label) write(fs vfs.FS, dir string) error {
 // labelOf returns the label that follows was, which may be nil. The record of a desktop that has left has no user,
 // so its label keeps the one that it left with, until the site hears of another.
 func labelOf(rec *ledger.Desktop, was *Label) *Label {
-	l := &Label{rec.Name, rec.User, rec.Spec}
-	if heard := rec.HandedOver.Handover; rec.Presence != ledger.Resident && was != nil && was.ID == l.ID && (heard.ID != l.ID || heard.User == was.User) {
+	l := &Label{rec.Name, rec.User, rec.Spec, rec.Presence != ledger.Resident}
+	if heard := rec.HandedOver.Handover; l.Standby && was != nil && was.ID == l.ID && (heard.ID != l.ID || heard.User == was.User) {
 		l.User = was.User
 	}
 	return l
 }
 
-// syncLabel has the replica's folder labelled, and again when its spec or its user has changed. Nothing waits for that.
+// syncLabel has the replica's folder labelled, and again when its spec, user or site has changed. Nothing waits for that.
 func (h *Holding) syncLabel() {
 	rec := h.record
 	if h.replica == nil || !h.replica.Usable() || h.replica.Err() != nil || !h.Fits() {
