@@ -83,7 +83,11 @@ func (s *server) StackImage(ctx context.Context, q *apiv1.StackImageRequest) (*a
 	stack, err := s.Depot.Open(layers)
 	if err != nil || fetch {
 		s.Depot.Readmit(layers...)
-		if stack, err = s.Depot.Image(ctx, layers); err != nil {
+		var importer []cluster.Node
+		if via := callerOf(ctx).via; fetch {
+			importer = via[max(len(via)-1, 0):]
+		}
+		if stack, err = s.Depot.ImageFrom(ctx, layers, importer...); err != nil {
 			return nil, passing(fmt.Errorf("image %s at %s: %w", q.GetName(), s.self, err))
 		}
 	}

@@ -12,3 +12,5 @@ A node with a slow disk passes an upload on. One whose disk hangs in the middle 
 **Cost.** An import may return while its third copy is still being made.
 
 **Tests.** `TestImportsUnderFaults` and `TestAnErrandThatHangsIsGivenUpAndCleanedUpAfter`.
+
+**A first fix was not enough.** That test failed in 3 runs of 5, since the sound neighbour chose its source at random, and waited a minute for the hung one. It now asks the importing node first, as a keeper's peers ask the keeper.

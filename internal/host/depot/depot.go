@@ -97,9 +97,23 @@ func (s *scheduled) Write(p []byte) (int, error) {
 // Image verifies the layers, fetches any that is missing or corrupt, and stacks them. It asks this node's
 // own site first, then the likely ones, then all. An *image.MissingError names a layer that no node has.
 func (d *Depot) Image(ctx context.Context, layers []page.Hash, likely ...cluster.Site) (*image.Image, error) {
+	return d.stack(ctx, layers, d.sources(likely))
+}
+
+// ImageFrom is Image, but first asks nodes that are known to have the layers. Any other may hang, and is given a minute.
+func (d *Depot) ImageFrom(ctx context.Context, layers []page.Hash, holders ...cluster.Node) (*image.Image, error) {
+	return d.stack(ctx, layers, after(holders, d.sources(nil)))
+}
+
+// after yields the first nodes, and then the others among the rest.
+func after(first []cluster.Node, rest iter.Seq[cluster.Node]) iter.Seq[cluster.Node] {
+	return slices.Values(slices.Concat(first, slices.DeleteFunc(slices.Collect(rest), func(n cluster.Node) bool { return slices.Contains(first, n) })))
+}
+
+func (d *Depot) stack(ctx context.Context, layers []page.Hash, sources iter.Seq[cluster.Node]) (*image.Image, error) {
 	defer d.Hold(layers...)()
 	for _, layer := range layers {
-		if err := d.ensure(ctx, layer, d.sources(likely)); err != nil {
+		if err := d.ensure(ctx, layer, sources); err != nil {
 			return nil, err
 		}
 	}

@@ -90,7 +90,7 @@ func (d *Depot) takeCopy(ctx context.Context, from cluster.Node, conn *wan.Conn)
 			within = watching
 		}
 		d.mu.Unlock()
-		if err := d.ensure(within, layer, d.nodesOf(d.self.Site())); err != nil {
+		if err := d.ensure(within, layer, after([]cluster.Node{from}, d.nodesOf(d.self.Site()))); err != nil {
 			if _, own := errors.AsType[*image.StoreError](err); own {
 				tell(conn, []page.Hash{layer})
 			}
