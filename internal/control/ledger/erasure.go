@@ -58,7 +58,10 @@ func (t *txn) amend(name, id string, change func(*Erasure)) {
 	if !existed {
 		e.Since = t.now
 	}
-	if change(&e); t.Guarded() && e.Layer != page.Absent && !slices.Contains(t.ErasedLayers, e.Layer) {
+	if change(&e); slices.Contains(t.ReplacedLayers, e.Layer) { // what an image has published is not private
+		e.Layer = page.Absent
+	}
+	if t.Guarded() && e.Layer != page.Absent && !slices.Contains(t.ErasedLayers, e.Layer) {
 		t.ErasedLayers = keepLast(append(slices.Clip(t.ErasedLayers), e.Layer), keptErasedLayers)
 	}
 	e.Nodes = living(e.Nodes, t.LockedOut, &e.Lost)

@@ -20,6 +20,11 @@ func (c NameImage) apply(t *txn) error {
 		return fmt.Errorf("the import of %s was %w: its node was given up meanwhile", c.Name, ErrStale)
 	}
 	t.release(t.Images[c.Name])
+	for _, layer := range t.Images[c.Name].Layers {
+		if t.Version >= Version5 && !t.Images[c.Name].Private && !slices.Contains(c.Image.Layers, layer) {
+			t.ReplacedLayers = keepLast(append(slices.Clip(t.ReplacedLayers), layer), keptErasedLayers)
+		}
+	}
 	t.Images[c.Name] = c.Image
 	return nil
 }

@@ -76,6 +76,8 @@ type State struct {
 
 	ErasedLayers []page.Hash `cbor:",omitempty"` // the latest private ones, which a restored data folder may bring back
 
+	ReplacedLayers []page.Hash `cbor:",omitempty"` // the latest of images that were replaced, which only collection removes
+
 	Asides map[cluster.Node][]Aside `cbor:",omitempty"` // as each node last said
 
 	// Lineage has a branch for each start of the whole site, and Branched is when the last began.

@@ -77,3 +77,19 @@ func TestAnUploadDoesNotOutliveItsDesktop(t *testing.T) {
 	}
 	require.Empty(t, f.Needed())
 }
+
+func TestAnErasureLeavesAReplacedImageToCollection(t *testing.T) {
+	f, _, name := uploading(t)
+	for _, c := range []Command{
+		name, name, Create{Name: "ann", Spec: uploaded}, Grant{Name: "ann", ID: uploaded.ID, Epoch: 1},
+		NameImage{"base", Image{Layers: uploaded.Layers}}, NameImage{"base", Image{Layers: uploaded.Layers}},
+	} {
+		f.do(c)
+	}
+	f.do(NameImage{"base", Image{Layers: []page.Hash{{3}}}})
+	f.do(Trash{Name: "ann", For: time.Hour})
+	f.do(Erase{Name: "ann"})
+	require.NotEmpty(t, f.erasure("ann").Nodes)
+	require.Equal(t, page.Absent, f.erasure("ann").Layer)
+	require.Empty(t, f.ErasedLayers)
+}
