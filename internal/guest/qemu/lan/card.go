@@ -1,6 +1,7 @@
 package lan
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"time"
@@ -20,6 +21,7 @@ const (
 type Card struct {
 	Theirs *os.File // QEMU's end
 	ours   int
+	spare  int // a copy of theirs
 	buffer [2048]byte
 }
 
@@ -32,6 +34,9 @@ func newCard(arrived func()) (*Card, error) {
 	c := &Card{ours: fds[0], Theirs: os.NewFile(uintptr(fds[1]), "card")}
 	if err := errors.Join(unix.SetNonblock(c.ours, true), unix.SetsockoptInt(fds[1], unix.SOL_SOCKET, unix.SO_SNDBUF, cardBuffer)); err != nil {
 		return nil, err
+	}
+	if c.spare, err = unix.FcntlInt(uintptr(fds[1]), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
 	}
 	raw, err := os.NewFile(uintptr(c.ours), "card").SyscallConn()
 	if err != nil {
@@ -54,7 +59,24 @@ func (c *Card) read() (frame []byte, ok bool) {
 // write reports whether there was room for the frame.
 func (c *Card) write(frame []byte) bool {
 	_, err := unix.Write(c.ours, frame)
-	return !errors.Is(err, unix.EAGAIN) // any other failure means that QEMU has ended
+	return !errors.Is(err, unix.EAGAIN)
+}
+
+// withdraw takes back the frames that QEMU has yet to read, and sends again those that are wanted.
+func (c *Card) withdraw(unwanted func(frame []byte) bool) {
+	var kept [][]byte
+	for {
+		n, _, err := unix.Recvfrom(c.spare, c.buffer[:], unix.MSG_DONTWAIT)
+		if err != nil {
+			break
+		}
+		if frame := c.buffer[:n]; !unwanted(frame) {
+			kept = append(kept, bytes.Clone(frame))
+		}
+	}
+	for _, frame := range kept {
+		c.write(frame) // it had room before
+	}
 }
 
 // unread reports whether QEMU has yet to take some frame.

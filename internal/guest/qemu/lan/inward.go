@@ -2,6 +2,7 @@ package lan
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -45,8 +46,23 @@ func (l *LAN) trackClient(ip header.IPv4) {
 	}
 }
 
-// strand resets the connections of a client that has gone.
+// strand resets the connections of a client that has gone. Its data that QEMU has not read is dropped, since its token may have ended.
 func (l *LAN) strand(address netip.Addr) {
+	var dropped []header.IPv4
+	l.Card.withdraw(func(frame []byte) bool {
+		ip := header.IPv4(frame[header.EthernetMinimumSize:])
+		if header.Ethernet(frame).Type() != header.IPv4ProtocolNumber || ip.SourceAddress().As4() != address.As4() {
+			return false
+		}
+		if segment, _, ok := segmentOf(ip); ok && len(segment.Payload()) == 0 {
+			return false
+		}
+		dropped = append(dropped, slices.Clone(ip))
+		return true
+	})
+	for _, ip := range dropped { // whose connections are open again, even if a FIN followed
+		l.trackClient(ip)
+	}
 	for f, at := range l.inward {
 		if f.remote == address.As4() {
 			delete(l.inward, f)

@@ -182,6 +182,22 @@ func TestAConnectionThatFindsTheQueueFullIsHeardOnceThereIsRoom(t *testing.T) {
 	require.Equal(t, 1, bytes.Count(c.output, guestnet.AppendChunk(nil, message)))
 }
 
+func TestWhatQEMUHasNotReadOfAClientGoesWithIt(t *testing.T) {
+	l := newLAN(t)
+	revoked, hers := l.connect()
+	stays, his := l.connect()
+	command := func(from netip.Addr) []byte {
+		return tcpPacket(guestnet.Address(from), guestnet.Address(guestnet.Guest), header.TCPFields{Flags: header.TCPFlagAck}, []byte("command"))
+	}
+	revoked.input, stays.input = guestnet.AppendChunk(nil, command(hers)), guestnet.AppendChunk(nil, command(his))
+	l.Serve(revoked)
+	l.Serve(stays)
+	revoked.ended = true
+	l.Serve(revoked)
+	require.Equal(t, command(his), l.heard())
+	require.Empty(t, header.TCP(header.IPv4(l.heard()).Payload()).Payload(), "a probe, which leads to a reset")
+}
+
 func TestTheGuestIsToldOfEveryUploadOfAClientThatGoes(t *testing.T) {
 	const uploads = maxFlows + 100
 	for _, moves := range []bool{false, true} {
