@@ -43,7 +43,7 @@ func (s *Session) serve(end ending, listener net.Listener, dial dialer) error {
 			undelivered.Store(true)
 		}
 	})
-	for {
+	for place := (turn{}).next(); ; place = place.next() {
 		local, err := s.accept(end.over, listener)
 		if err != nil {
 			if end.begun.Err() != nil {
@@ -56,8 +56,10 @@ func (s *Session) serve(end ending, listener net.Listener, dial dialer) error {
 			return err
 		}
 		joined.Go(func() {
+			defer place.pass()
+			defer place.await()
 			defer local.Close()
-			switch err := join(end, arm(local), dial); {
+			switch err := join(end, arm(local), dial, place); {
 			case err == nil:
 			case end.hasBegun():
 				undelivered.Store(true)
@@ -95,7 +97,7 @@ func whileWanted(ctx context.Context, local armed, every, patience time.Duration
 }
 
 // join returns once the connection has ended. Its error is the desktop's side's: a local client may leave as it likes.
-func join(end ending, local armed, dial dialer) error {
+func join(end ending, local armed, dial dialer, place turn) error {
 	ctx, cancel := context.WithCancel(end.over)
 	defer cancel()
 	defer context.AfterFunc(end.begun, func() {
@@ -118,5 +120,8 @@ func join(end ending, local armed, dial dialer) error {
 	} else if err != nil {
 		return err
 	}
-	return splice(end, local, remote)
+	if _, isPort := remote.(interface{ Reset() }); !isPort { // whose connections have no order, and of which one may be slow to open
+		place.take(local)
+	}
+	return splice(end, local, remote, place.pass)
 }

@@ -101,7 +101,9 @@ func TestAllThatAClientWroteArrivesThoughItsAnswerCannot(t *testing.T) {
 
 	remote, service := net.Pipe()
 	spliced := make(chan error, 1)
-	go func() { spliced <- splice(ending{begun: t.Context(), over: t.Context()}, arm(accepted), remote) }()
+	go func() {
+		spliced <- splice(ending{begun: t.Context(), over: t.Context()}, arm(accepted), remote, func() {})
+	}()
 	for range 2 { // the second returns once the first has failed to reach the client
 		_, err = io.WriteString(service, "echo")
 		require.NoError(t, err)

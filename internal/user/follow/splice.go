@@ -18,8 +18,8 @@ const lastWordsWithin = 10 * time.Second
 const lookEvery = 5 * time.Second
 
 // splice is join once the desktop has answered. Either side sees the end of its data only if the other has ended that.
-// Any other end is a reset, where the side has one.
-func splice(end ending, local armed, remote net.Conn) (err error) {
+// Any other end is a reset, where the side has one. It calls delivered once no more input will be sent.
+func splice(end ending, local armed, remote net.Conn, delivered func()) (err error) {
 	defer remote.Close()
 	port, isPort := remote.(interface{ Reset() })
 	abort := func() {
@@ -36,6 +36,7 @@ func splice(end ending, local armed, remote net.Conn) (err error) {
 	answered, answer := context.WithCancel(end.begun) // or no longer waited for
 	sending.Go(func() {
 		unsent = deliver(end.begun, remote, local)
+		delivered()
 		cutShort = end.over.Err() != nil
 		switch {
 		case unsent == nil:
