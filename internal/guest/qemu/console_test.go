@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
@@ -169,6 +170,18 @@ func TestAPasteWhoseClientHasGoneHoldsUpNoOther(t *testing.T) {
 		got += r.guestReads()
 	}
 	require.Equal(t, "b", strings.TrimLeft(got, "a"))
+}
+
+func TestAPasteWhoseClientHasDiedHoldsUpNoOtherForLong(t *testing.T) {
+	r := newConsoleRig(t)
+	r.paste(r.dial(), strings.Repeat("a", 30<<10))
+	r.client = session.NewClient(r.now, 100)
+	r.paste(r.dial(), "b")
+	var got string
+	for end := r.now.Add(30 * time.Second); r.now < end; {
+		got += r.guestReads()
+	}
+	openbug.Shows(t, "dead-client-blocks-console", func(t openbug.T) { require.Equal(t, "b", strings.TrimLeft(got, "a")) })
 }
 
 func TestAConsolesReaderThatFallsBehind(t *testing.T) {

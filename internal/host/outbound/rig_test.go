@@ -35,7 +35,9 @@ func serving(t *testing.T, cfg Config) (ask func(udp bool, to netip.AddrPort) fl
 	listener, err := socket.Listen(path)
 	require.NoError(t, err)
 	cfg.Log, cfg.Uplink = slog.New(slog.DiscardHandler), func(string, bool, int) bool { return true }
-	cfg.Find = func(string) (Guest, bool) { return alwaysLeased{}, true }
+	if cfg.Find == nil {
+		cfg.Find = func(string) (Guest, bool) { return alwaysLeased{}, true }
+	}
 	cfg.Nodes = func(context.Context) (Nodes, error) { return Nodes{}, nil }
 	var daemon sync.WaitGroup
 	t.Cleanup(daemon.Wait)
