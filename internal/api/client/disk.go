@@ -30,7 +30,7 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 			err = connect.NewError(connect.CodeUnavailable, errors.New("the node closed the disk's stream"))
 		}
 		device := opened.Load()
-		if device != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition { // an idle client would not dial again to hear it
+		if code := connect.CodeOf(err); device != nil && (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) { // an idle client would not dial again to hear it
 			device.Fail(err)
 		}
 		if Refused(err) || device == nil && time.Now().After(deadline) {

@@ -88,9 +88,12 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 	var refusal error
 	watching.Go(func() { // so that a client which is idle hears of it too
 		defer end()
-		if used, err := d.site.Until(ctx, name, func(r *ledger.Desktop) bool { return r.Epoch != epoch && d.errIfUsed(r, seen) != nil }); err == nil {
-			refusal = d.errIfUsed(used, seen)
-		}
+		_, _ = d.site.Until(ctx, name, func(r *ledger.Desktop) bool { // or the connection has ended
+			if refusal = r.ErrIfDeleted(); refusal == nil && r.Epoch != epoch {
+				refusal = d.errIfUsed(r, seen)
+			}
+			return refusal != nil
+		})
 	})
 	err := d.serve(ctx, conn, func(ctx context.Context, _ string) (string, *disk.Disk, error) {
 		device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: func() cluster.Epoch { return epoch }})

@@ -50,6 +50,18 @@ func TestADiskThatWasOpenBeforeItsGuestRanIsNeverWrittenAfter(t *testing.T) {
 	require.NoError(t, alice.open(nil).device.ReadAt(w.soon(), make([]byte, page.Size), 0))
 }
 
+func TestADeletionEndsADisksClientThatIsIdle(t *testing.T) {
+	w := onLoopback(t)
+	w.idle("alice")
+	idle := w.desktop("alice").open(nil)
+	w.must("desktop", "delete", "alice")
+	select {
+	case <-idle.device.Done():
+	case <-w.soon().Done():
+	}
+	require.ErrorContains(t, idle.device.Err(), "has been deleted")
+}
+
 func TestDiskServeLeavesNothingWhenItsTerminalIsClosed(t *testing.T) {
 	w := onLoopback(t)
 	w.idle("alice")
