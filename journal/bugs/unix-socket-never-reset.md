@@ -8,7 +8,7 @@
 
 **Fix.** `connect` peeks at the client's input, and leaves the latest byte in the socket until the answer is whole.
 
-**Status** a limit, in docs/guarantees.md, for a client that has sent nothing, or whose latest write fills a quarter of its send buffer ([unix-upload-hangs](unix-upload-hangs.md)). `connect` reports the failure on its standard error, and the client reads a plain end. No fix is possible from the listener's side. A reader of a unix stream gets an error only if its peer is closed with input unread, or before it was accepted, and only the client can put input there. These were tried on Linux 7.3, for a client that had sent nothing:
+**Status** open for a client that has sent nothing, or whose latest write fills a quarter of its send buffer ([unix-upload-hangs](unix-upload-hangs.md)). `connect` reports the failure on its standard error, and the client reads a plain end. No fix is possible from the listener's side. A reader of a unix stream gets an error only if its peer is closed with input unread, or before it was accepted, and only the client can put input there. These were tried on Linux 7.3, for a client that had sent nothing:
 
 | Before the close | The client reads |
 |---|---|
@@ -22,4 +22,4 @@ A client with a small buffer has the one byte that could be kept, but the whole 
 
 **Cost.** A second system call and a copy for each read from a unix socket.
 
-**Test.** `TestOnlyAWholeAnswerEndsCleanly`, and for the limit `TestAUnixClientThatHasSentNothingCannotBeReset`.
+**Test.** `TestOnlyAWholeAnswerEndsCleanly`, and for what is open `TestAUnixClientThatHasSentNothingIsReset`.
