@@ -35,9 +35,6 @@ type Options struct {
 	Accelerator   string
 	Tracker       string       // empty for process.TrackAuto
 	Log           *slog.Logger `json:"-"`
-
-	// BesideOlder, unless it is nil, reports whether the cluster still has nodes of the release before.
-	BesideOlder func(context.Context) bool `json:"-"`
 }
 
 // A Driver makes virtual machines, which are guest.Emulators. It implements guest.Driver.
@@ -118,7 +115,7 @@ func (d *Driver) Create(ctx context.Context, c guest.Config) (guest.Guest, error
 
 func (d *Driver) start(ctx context.Context, c guest.Config) (process.Guest, error) {
 	g, err := process.Create(d.options.Dir, c.ID, func(dir string) (process.Guest, error) {
-		s := spec{d.options, c, d.options.BesideOlder != nil && d.options.BesideOlder(ctx)}
+		s := spec{d.options, c}
 		s.Dir = dir
 		return process.Start(ctx, dir, Command, s, supervisorTimeout, d.options.Log)
 	})

@@ -98,7 +98,7 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 		return nil, err
 	}
 	e := &emulator{cmd: confined(s.Program, s.arguments(settings.CPUs)...), dir: s.Dir, cpus: settings.CPUs, ended: make(chan struct{})}
-	e.disk, e.extras = s.disk(), s.extras(s.bootModel())
+	e.disk, e.extras = s.disk(), s.extras(latestModel)
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
 	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card}
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

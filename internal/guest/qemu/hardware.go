@@ -36,13 +36,6 @@ const (
 	latestModel = tabletModel
 )
 
-func (s spec) bootModel() model {
-	if s.Compatible {
-		return networkedModel
-	}
-	return latestModel
-}
-
 // extras returns the devices that a model has beyond the first's. Each has a fixed slot, since an arriving
 // machine gets them only once its memory has told its model.
 func (s spec) extras(m model) []qmp.Args {
@@ -94,7 +87,7 @@ func (s spec) arguments(cpus int) []string {
 	if s.Config.Arriving {
 		return append(arguments, "-incoming", "defer")
 	}
-	for _, device := range s.extras(s.bootModel()) {
+	for _, device := range s.extras(latestModel) {
 		text, _ := json.Marshal(device) // of strings and numbers
 		arguments = append(arguments, "-device", string(text))
 	}

@@ -22,9 +22,6 @@ import (
 type spec struct {
 	Options
 	Config guest.Config
-
-	// Compatible withholds what a supervisor of the release before could not take over: the latest devices, and viewers that send keys' positions.
-	Compatible bool
 }
 
 // A supervisor's loop owns its state and the reserve. Its other goroutines only tell the loop, and end with the process.
@@ -197,7 +194,7 @@ func (v *supervisor) run(p process.Permit) error {
 		return errors.New("an arriving guest was resumed before it was restored")
 	}
 	if v.reserve.booted == 0 {
-		v.reserve.booted, v.reserve.model = p.Epoch, v.spec.bootModel()
+		v.reserve.booted, v.reserve.model = p.Epoch, latestModel
 	}
 	if v.spec.Config.Arriving && v.control.WarmedAt() == 0 {
 		time.AfterFunc(favourFor, v.warmed)

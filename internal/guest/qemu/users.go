@@ -60,7 +60,6 @@ func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, 
 	u = &users{reserve: r, control: shell.Control, port: shell.Port, screen: vnc.NewRelay(&r.locks, func() (*net.UnixConn, error) {
 		return socket.Dial(context.Background(), filepath.Join(s.Dir, screenSocket))
 	})}
-	u.screen.OffersNoPositions = s.Compatible
 	if u.console, err = newConsole(&r.console); err != nil {
 		return nil, err
 	}

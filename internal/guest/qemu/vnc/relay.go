@@ -34,9 +34,6 @@ type Conn interface {
 
 // A Relay joins viewers to one server, which asks for no password. It is for one goroutine at a time.
 type Relay struct {
-	// OffersNoPositions keeps viewers to symbols, unless they have had the offer already.
-	OffersNoPositions bool
-
 	dial  func() (*net.UnixConn, error)
 	feeds map[uint64]*feed
 	locks lockKeeper

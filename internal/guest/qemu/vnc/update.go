@@ -65,13 +65,9 @@ func (v *viewer) begin(f *feed, e *event) (done bool) {
 	return done
 }
 
-func (v *viewer) offersPositions() bool {
-	return v.Flags.has(takesPositions) && !v.relay.OffersNoPositions
-}
-
 // news returns the pseudo-rectangles that the viewer has yet to be sent.
 func (v *viewer) news() (rectangles []any) {
-	if v.offersPositions() && !v.Flags.has(toldOfPositions) {
+	if v.Flags.has(takesPositions) && !v.Flags.has(toldOfPositions) {
 		rectangles = append(rectangles, rectangle{Encoding: keyPositions})
 	}
 	if on := v.relay.locks.On | known; v.Flags.has(takesLights) && on != v.Lights {
@@ -86,7 +82,7 @@ func (v *viewer) beginUpdate(f *feed, tiles []tile) (done bool) {
 	if !v.Waiting || !v.write([2]byte{framebufferUpdate}, uint16(len(news)+len(tiles)), encode(news...)) {
 		return false
 	}
-	if v.Flags.set(toldOfPositions, v.offersPositions()); v.Flags.has(takesLights) {
+	if v.Flags.set(toldOfPositions, v.Flags.has(takesPositions)); v.Flags.has(takesLights) {
 		v.Lights = v.relay.locks.On | known
 	}
 	v.Flags &^= wantsPixels
