@@ -51,6 +51,9 @@ func (s *server) surveyLedger(status *apiv1.Site, silent silence) {
 	if err := agent.DiskError(); err != nil {
 		alarm("%s cannot write to its disk: %v", s.self, err)
 	}
+	if agent.LedgerStuck() {
+		alarm("the ledger records nothing that %s asks of it, so these figures may be old and desktops' writes may wait; check the disks of the site's voters", s.self)
+	}
 	status.Alarms = append(status.Alarms, s.Members.Alarms()...)
 	status.Alarms, status.Protocol = append(status.Alarms, s.asideAlarms()...), uint32(state.Version)
 	for _, node := range s.Roster.Nodes(state.Site) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -30,6 +31,9 @@ type view struct {
 func (s *server) viewOf(state *ledger.State, d *ledger.Desktop) view {
 	return view{d, state.Live(d.Host), failsOver(state, d, s.Site.Agent.FailoverAfter()), s.Site.Agent.InDoubt(d.Name, verdictWithin), s.Site.Agent.Hosting(d.Name), s.DueWithin, s.Scale}
 }
+
+// HeldUp falls back on the host's own word, since the ledger may be waiting for the same disks as the desktop.
+func (v view) HeldUp() string { return cmp.Or(v.Desktop.HeldUp(), v.hosting.HeldUp) }
 
 // likelySites returns where the desktop is copied ahead to, unless it is being moved.
 func (v view) likelySites() (sites []cluster.Site) {

@@ -137,6 +137,11 @@ func (m *Monitor) DisksAreOut() bool {
 	return heard > 0 && 2*(out+silent) >= heard+silent
 }
 
+// DiskHangs reports whether this node's probe has long had no answer.
+func (m *Monitor) DiskHangs() bool {
+	return m.probing && m.cfg.Loop.Now().Sub(m.probed) >= ProbedWithin
+}
+
 func (m *Monitor) tick() {
 	m.steady = min(m.steady.Add(tick), m.cfg.Loop.Now())
 	now := m.cfg.Loop.Now()

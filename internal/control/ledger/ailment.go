@@ -16,6 +16,7 @@ type Cause string
 const (
 	SlowDisk Cause = "slow-disk"
 	FullDisk Cause = "full-disk"
+	BadDisk  Cause = "failing-disk"
 	Lossy    Cause = "lossy-port"
 	Delayed  Cause = "slow-port"
 	Starved  Cause = "starved"
@@ -23,7 +24,8 @@ const (
 
 // Causes says what each cause means for a node.
 var Causes = map[Cause]string{
-	SlowDisk: "has a slow disk", FullDisk: "has a nearly full disk", Lossy: "loses packets", Delayed: "has a slow port", Starved: "is short of processor time",
+	SlowDisk: "has a slow disk", FullDisk: "has a nearly full disk", BadDisk: "cannot write to its disk",
+	Lossy: "loses packets", Delayed: "has a slow port", Starved: "is short of processor time",
 }
 
 // An Ailment is a node's word on what is wrong with it. The zero Ailment is none.
@@ -36,13 +38,18 @@ type Ailment struct {
 
 	// Lasting means that it is worth the work of moving things off the node.
 	Lasting bool `cbor:",omitempty"`
+
+	// Urgent means that its desktops will reboot unless they are moved, whatever ails other nodes. It implies Lasting.
+	Urgent bool `cbor:",omitempty"`
 }
 
 // Describe returns what follows the node's name in an alarm or a refusal.
 func (a Ailment) Describe() string { return Causes[a.Cause] + ": " + a.Reading }
 
 // OfDisk reports whether the node's port and processor are sound, so that it can hand over what it has.
-func (a Ailment) OfDisk() bool { return a.Cause == SlowDisk || a.Cause == FullDisk }
+func (a Ailment) OfDisk() bool {
+	return a.Cause == SlowDisk || a.Cause == FullDisk || a.Cause == BadDisk
+}
 
 // OfPort reports whether the node's packets are lost or late.
 func (a Ailment) OfPort() bool { return a.Cause == Lossy || a.Cause == Delayed }
@@ -58,10 +65,10 @@ func (s *State) SlowPort(node cluster.Node) bool {
 	return s.Ailing(node) && s.Nodes[node].Ailment.Cause == Delayed
 }
 
-// Failing reports whether a node is ailing for long, and is the only one that is. Others then take its place where they can.
+// Failing reports whether a node is ailing urgently, or for long and as the only one. Others then take its place where they can.
 func (s *State) Failing(node cluster.Node) bool {
-	if !s.Nodes[node].Ailment.Lasting {
-		return false
+	if a := s.Nodes[node].Ailment; !a.Lasting || a.Urgent {
+		return a.Urgent
 	}
 	for other := range s.Nodes {
 		if other != node && s.Nodes[other].Health == Up && s.Ailing(other) {
@@ -80,13 +87,18 @@ func (s *State) wellFirst(nodes []cluster.Node) []cluster.Node {
 // SetAilment is a node's word about itself.
 type SetAilment struct{ Ailment }
 
-func (SetAilment) needs() int { return AilmentsSince }
+func (c SetAilment) needs() int {
+	if c.Urgent || c.Cause == BadDisk {
+		return Version5
+	}
+	return AilmentsSince
+}
 
 func (c SetAilment) apply(t *txn) error {
 	node := t.by.Node
 	n := t.Nodes[node]
 	was := n.Ailment
-	n.Ailment = c.Ailment
+	n.Ailment, n.Undrained = c.Ailment, false
 	t.Nodes[node] = n
 	if c.Cause == "" {
 		t.note(Event{Action: "node.recovered", Subject: string(node)})
@@ -96,19 +108,4 @@ func (c SetAilment) apply(t *txn) error {
 	t.relieve(node)
 	t.touch(node, func(*Desktop) {}) // for their heirs, their spares, and what their writers wait for
 	return nil
-}
-
-// relieve drains a node whose disk is failing or whose port is slow, and ends that drain once it is well. A site drains
-// one node at most by itself, and none while it has any other drain or too few nodes up to lose one.
-func (t *txn) relieve(node cluster.Node) {
-	ailment := t.Nodes[node].Ailment
-	switch drain := t.Drains[node]; {
-	case drain.Unasked && !ailment.Lasting:
-		_ = EndDrain{node}.apply(t)
-	case (ailment.OfDisk() || ailment.Cause == Delayed && t.Guarded()) && t.Failing(node) && len(t.Drains) == 0 && t.mayFail():
-		_ = StartDrain{Node: node, By: "site " + string(t.Site)}.apply(t)
-		drain = t.Drains[node]
-		drain.Unasked = true
-		t.Drains[node] = drain
-	}
 }

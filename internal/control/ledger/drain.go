@@ -110,6 +110,10 @@ func (s *State) staying(besides cluster.Node) (count int) {
 type EndDrain struct{ Node cluster.Node }
 
 func (c EndDrain) apply(t *txn) error {
+	if n := t.Nodes[c.Node]; n.Ailment.Lasting && t.Draining(c.Node) && t.Version >= Version5 {
+		n.Undrained = true
+		t.Nodes[c.Node] = n
+	}
 	delete(t.Drains, c.Node)
 	t.review()
 	return nil
@@ -155,7 +159,7 @@ func (c Evacuate) apply(t *txn) error {
 		case d.Presence == Away:
 			t.rehouse(d)
 		case step.move.Drain > 0:
-			if step.move.Drain > 1 { // a drain's tries take one place in the history
+			if d.end(t.now, Superseded, reasonRescue); step.move.Drain > 1 { // a drain's tries take one place in the history
 				d.Moves = d.Moves[:len(d.Moves)-1]
 			}
 			step.move.ID, step.move.From, step.move.Requested = c.MoveID, t.Site, t.now

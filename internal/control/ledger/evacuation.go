@@ -70,7 +70,7 @@ func (s *State) EvacuationPast(now time.Time, stuck func(*Desktop) bool) []Step 
 	moving := map[cluster.Node]int{}
 	for _, name := range s.matching(s.burdensome) {
 		d := s.Desktops[name]
-		if m := d.Pending(); m != nil && m.Drain > 0 && !stuck(d) {
+		if m := d.Pending(); m != nil && m.Drain > 0 && !stuck(d) && !s.hindersRescue(d, m) {
 			moving[d.Host.Node]++
 		}
 		steps = append(steps, s.nextStep(d, now))
@@ -124,7 +124,7 @@ func (s *State) nextStep(d *Desktop, now time.Time) Step {
 		step.Due, step.Obstacle = s.rehousing(d)
 	case !s.Live(d.Host) || d.Revoked || !d.Started:
 		step.Obstacle = "it is not running on a node that is up"
-	case d.Pending() != nil:
+	case d.Pending() != nil && !s.hindersRescue(d, d.Pending()):
 	case s.Draining(WholeSite) || s.Draining(d.Host.Node):
 		step.move, step.Obstacle = s.wayOut(d, now)
 		step.Due = step.Obstacle == ""
@@ -149,7 +149,7 @@ func (s *State) wayOut(d *Desktop, now time.Time) (move Move, obstacle string) {
 		return Move{}, err.Error()
 	}
 	var ways []Move
-	switch leaving := s.Draining(WholeSite); {
+	switch leaving := s.Draining(WholeSite) && !s.rescuing(d); {
 	case leaving && d.Pin == nil:
 		ways, obstacle = s.otherSites(d, now), "the sites that it may go to were "+ErrLost.Error()
 	case leaving && !s.Draining(d.Host.Node) && d.Deletion != nil:
@@ -163,7 +163,7 @@ func (s *State) wayOut(d *Desktop, now time.Time) (move Move, obstacle string) {
 		return Move{}, obstacle
 	}
 	tries := 0
-	if last := d.Move(""); last != nil && last.Drain > 0 && last.Outcome != Arrived {
+	if last := d.Move(""); last != nil && last.Drain > 0 && last.Outcome != Arrived && (last.To == s.Site || !s.rescuing(d)) {
 		if tries = last.Drain; tries%len(ways) == 0 && now.Sub(last.Ended) < retryDrain && !s.reordered(last.Ended) {
 			return Move{}, fmt.Sprintf("its move to %s did not arrive, and will be tried again: %s", last.Target(), last.Reason)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
@@ -84,6 +85,7 @@ type Ledger struct {
 	number uint64     // the entry's batch
 
 	inFlight int
+	offered  clock.Time    // when the entry first was
 	repeat   time.Duration // the wait after the entry is next offered
 }
 
@@ -125,6 +127,14 @@ func (l *Ledger) Propose(c Command, done func(error)) {
 	}
 }
 
+// Waiting returns how long the batch in flight has waited to be applied, or zero if there is none.
+func (l *Ledger) Waiting() time.Duration {
+	if l.entry == nil {
+		return 0
+	}
+	return l.cfg.Loop.Now().Sub(l.offered)
+}
+
 // Resubmit offers the log the batch in flight again, or else the next.
 func (l *Ledger) Resubmit() {
 	switch {
@@ -158,7 +168,7 @@ func (l *Ledger) submit(b batch) {
 	if b.Number == 0 && l.founding() {
 		l.entry[0] = foundingFormat
 	}
-	l.repeat = repeatAfter
+	l.repeat, l.offered = repeatAfter, l.cfg.Loop.Now()
 	l.Resubmit()
 }
 
@@ -216,6 +226,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 			results = append(results, c.(Command).apply(t))
 		}
 	}
+	t.relieveAll()
 	slices.Sort(t.changed)
 	return slices.Compact(t.changed), results, s.followable()
 }

@@ -46,6 +46,9 @@ type Node struct {
 	// Unheard means that the whole site has started since its daemon last proposed anything, so that it may only seem to be up.
 	Unheard bool `cbor:",omitempty"`
 
+	// Undrained means that an operator has ended its drain since its ailment last changed, so that the site begins no other.
+	Undrained bool `cbor:",omitempty"`
+
 	// Unable says why it cannot run each kind of guest that it cannot. The map is replaced, never changed.
 	Unable map[string]string `cbor:",omitempty"`
 

@@ -37,6 +37,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	t.recoverRevoked(d)
 	t.replaceKeeper(d)
 	t.divert(d)
+	t.resumeMove(d)
 	t.bequeath(d)
 	t.recruit(d)
 	t.track(old, d)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -43,8 +42,8 @@ func (c *commit) open(r *Replica) (err error) {
 	if old := r.Store(); old != nil {
 		old.Halt()
 		defer func() {
-			// Opening writes, which a full disk may refuse for long. The desktop can leave only while its disk can be read.
-			if !errors.Is(err, syscall.ENOSPC) || r.Store() != old {
+			// Opening writes, which a full or failing disk may refuse for long. The desktop can leave only while its disk can be read.
+			if errors.Is(err, store.ErrDamaged) || r.Store() != old {
 				_ = old.Close() // it has failed already
 			}
 		}()

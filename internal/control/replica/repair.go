@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,13 +18,18 @@ const (
 	fetchTries  = 50
 
 	relapseWithin = time.Second
+
+	// Beyond so many repairs, which each hold a block in memory, reads wait for the disk.
+	mostLent = maxSpilled / page.Size
 )
 
 type repair struct {
 	hash    page.Hash
 	waiting []func(error)
-	mending bool    // a good copy is on its way to the store, and those who meet the block meanwhile wait for that
-	newest  Fetched // of the other replicas' versions of the block; at first the image's
+	mending bool         // a good copy is on its way to the store, and those who meet the block meanwhile wait for that
+	good    store.Block  // that copy
+	lentTo  *store.Store // which shows it from memory, since the disk has refused it
+	newest  Fetched      // of the other replicas' versions of the block; at first the image's
 }
 
 // Repair replaces a rotten block with another replica's. After success the block should be read again.
@@ -193,8 +199,12 @@ func (r *Replica) mend(f Fetched) {
 			r.replace(b)
 		}
 	case b.Hash == p.hash:
-		p.mending = true
+		p.mending, p.good = true, b
+		defer r.lend(p)
 		r.enqueue(change{blocks: []store.Block{b}, mend: true, done: func() {
+			if p.lentTo == r.Store() {
+				p.lentTo.Unstage([]store.Block{b})
+			}
 			r.noteMended(rot)
 			r.endRepair(b.Number)(nil)
 		}})
@@ -204,6 +214,32 @@ func (r *Replica) mend(f Fetched) {
 		r.replace(b)
 	case f.Position.Compare(p.newest.Position) > 0:
 		p.newest = f
+	}
+}
+
+// lend lets readers have a good copy that the disk refuses, since a desktop cannot be moved while it waits for a read.
+func (r *Replica) lend(p *repair) {
+	if !p.mending || !r.resting || !r.Usable() || p.lentTo == r.Store() || len(r.repairs) > mostLent {
+		return
+	}
+	if r.stage(); r.Store().Hash(p.good.Number) == p.hash { // or else a write has taken its place
+		p.lentTo = r.Store()
+		p.lentTo.Stage([]store.Block{p.good})
+	}
+	p.answer(nil)
+}
+
+func (p *repair) answer(err error) {
+	waiting := p.waiting
+	p.waiting = nil
+	answerAll(waiting)(err)
+}
+
+func (r *Replica) eachRepair(f func(*repair)) {
+	for _, n := range slices.Sorted(maps.Keys(r.repairs)) {
+		if p := r.repairs[n]; p != nil {
+			f(p)
+		}
 	}
 }
 

@@ -299,6 +299,7 @@ func (r *Replica) committed(job *commit) {
 	if job.err != nil {
 		r.resting = true
 		r.cfg.Loop.After(retryDisk, func() { r.busy, r.resting = false, false; r.work() })
+		r.eachRepair(r.lend)
 		r.cfg.Changed()
 		return
 	}

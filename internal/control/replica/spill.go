@@ -116,12 +116,15 @@ func (c change) written() []store.Block {
 
 // show calls done once Tree and the store show all that is queued.
 func (r *Replica) show(done func()) {
-	if r.err != nil { // the store is being replaced
+	switch {
+	case r.err == nil || r.resting && r.Usable():
+		r.stage()
+		done()
+	case r.Usable(): // the store is being replaced. That may fail for good, and a peer must still be able to catch up
+		r.cfg.Loop.After(spillAfter, func() { r.show(done) })
+	default:
 		r.flush(done)
-		return
 	}
-	r.stage()
-	done()
 }
 
 func (r *Replica) stage() {

@@ -97,7 +97,7 @@ func (r *Replica) Lead(role Role, acknowledged func(error)) {
 	r.writer.Write(nil, false, acknowledged)
 }
 
-// Resign ends the replica's writer, if it has one. Its unacknowledged writes fail with ErrFenced.
+// Resign ends the replica's writer, if it has one. Its unacknowledged writes fail with ErrFenced, as do reads that wait for a repair.
 func (r *Replica) Resign() {
 	w := r.writer
 	if w == nil {
@@ -109,6 +109,7 @@ func (r *Replica) Resign() {
 		wr.done(ErrFenced)
 	}
 	w.writes = nil
+	r.eachRepair(func(p *repair) { p.answer(ErrFenced) })
 }
 
 // Term returns the writer's term.

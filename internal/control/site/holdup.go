@@ -22,13 +22,13 @@ const heldAfter = 2 * time.Second
 // holdups is a node's view of its desktops' waits.
 type holdups struct {
 	progressed clock.Time // when the node's drain last did
-	urgent     bool       // requests have waited for this node's disk alone since it began to ail
 }
 
 // holdup is the part of a desktop that follows its own.
 type holdup struct {
 	heldSince     clock.Time // zero while nothing waits
 	troubledSince clock.Time // zero while its guest has no trouble
+	shortAt       clock.Time // when a peer was last seen not to be up, without which no drain begins
 	move          string     // of a drain
 	least         int64      // that it has had left to send
 }
@@ -100,9 +100,6 @@ func (d *desktop) reportHoldup() {
 	news, cause, trouble := known, d.waitsFor(), d.guestTrouble()
 	if d.heldSince = d.since(d.heldSince, cause != ""); d.agent.now().Sub(d.heldSince) >= heldAfter {
 		news.Cause = cause
-		if r := d.held.Replica(); r != nil && (r.Hung() || r.Unreadable()) {
-			d.agent.holdups.urgent = true
-		}
 	}
 	// A guest that is paused, or between leases, cannot show that it has recovered.
 	if m := d.machine; m != nil && (m.Paused() || m.LeaseEnd() <= d.agent.now()) {
@@ -118,6 +115,12 @@ func (d *desktop) reportHoldup() {
 // FailoverAfter returns how long a host may be silent before its desktops boot elsewhere, by this node's settings.
 func (a *Agent) FailoverAfter() time.Duration { return a.cfg.FailoverAfter }
 
+// LedgerStuck reports whether this node has its lease, which needs no disk, and yet has long had nothing recorded.
+func (a *Agent) LedgerStuck() bool {
+	const stuckAfter = 5 * time.Second
+	return a.Current() && min(a.ledger.Waiting(), a.now().Sub(a.leasedSince)) >= stuckAfter
+}
+
 // noteProgress counts a move that has less left than ever, unless it is a drain's that has been tried at both peers already.
 func (d *desktop) noteProgress() {
 	m := d.record.Pending()
@@ -131,13 +134,16 @@ func (d *desktop) noteProgress() {
 
 // awaitsDrain reports whether the desktop may yet leave with its memory.
 func (d *desktop) awaitsDrain() bool {
-	at := d.agent.holdups.progressed
+	at := max(d.agent.holdups.progressed, d.shortAt)
 	return d.machine != nil && d.agent.ledger.Draining(d.agent.cfg.Self.Node) && at != 0 && d.agent.now().Sub(at) < d.agent.cfg.FailoverAfter
 }
 
-// sick reports whether the site should give up on this node's disk. One that is only too full, for others' desktops or for its ledger,
-// is ailing for that already, and must stay up for its own to be moved.
+// sick reports whether the site should give up on this node's disk. It must stay up for its own desktops to be moved:
+// while it is only too full, for which it is ailing already, or while other nodes' disks could take them.
 func (a *Agent) sick() bool {
+	if a.failsAlone() {
+		return false
+	}
 	return slices.ContainsFunc(append(slices.Collect(maps.Values(a.failing)), a.member.DiskError()), func(err error) bool {
 		return err != nil && (!errors.Is(err, syscall.ENOSPC) || !a.space.Short() || a.ledger.Load(a.cfg.Self.Node).Desktops == 0)
 	})

@@ -160,7 +160,8 @@ type Hosting struct {
 	Epoch   cluster.Epoch
 	Machine guest.Control // nil if it has no process
 	Running bool
-	Trouble error // why it has not booted, or cannot write
+	Trouble error  // why it has not booted, or cannot write
+	HeldUp  string // as the ledger has it, or will once that can be written
 }
 
 // Hosting describes a desktop that this node owns. Its Epoch is zero for any other.
@@ -170,6 +171,9 @@ func (a *Agent) Hosting(name string) Hosting {
 		return Hosting{}
 	}
 	h := Hosting{Epoch: d.owned(), Machine: d.machine, Trouble: d.trouble}
+	if d.heldSince != 0 && a.now().Sub(d.heldSince) >= heldAfter {
+		h.HeldUp = d.waitsFor()
+	}
 	h.Running = d.machine != nil && !d.machine.Paused() && a.Current()
 	if d.held.Replica() != nil && d.held.Replica().Err() != nil {
 		h.Trouble = d.held.Replica().Err()

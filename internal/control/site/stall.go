@@ -38,6 +38,7 @@ func (d *desktop) resigning() bool {
 		return false
 	}
 	if slices.ContainsFunc(rec.Replicas, func(m cluster.Member) bool { return m != d.agent.cfg.Self && !d.agent.ledger.Live(m) }) {
+		d.shortAt = d.agent.now()
 		return false
 	}
 	resign := ledger.Resign{Name: d.name, Epoch: rec.Epoch}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -22,6 +23,7 @@ import (
 type vitals struct {
 	agent       *Agent
 	monitor     *health.Monitor
+	urgency     urgency
 	proposing   bool
 	probeFailed atomic.Bool
 	leasedAt    atomic.Int64 // for the probe
@@ -126,11 +128,8 @@ func (v *vitals) report(ailment ledger.Ailment) {
 		return
 	}
 	self := v.agent.cfg.Self.Node
-	if v.agent.followHoldups(); ailment.Cause != ledger.SlowDisk || ailment.Shared {
-		v.agent.holdups.urgent = false
-	} else if v.agent.holdups.urgent {
-		ailment.Lasting = true
-	}
+	v.agent.followHoldups()
+	ailment = v.urgency.weigh(v.agent, ailment)
 	if !v.proposing && ailment != v.agent.ledger.Nodes[self].Ailment {
 		if ailment.Cause == "" {
 			v.agent.cfg.Log.Info("this node has recovered")
@@ -140,9 +139,9 @@ func (v *vitals) report(ailment ledger.Ailment) {
 		v.proposing = true
 		v.agent.Propose(ledger.SetAilment{Ailment: ailment}, func(error) { v.proposing = false })
 	}
-	// Every lease and every entry waits for the leader's port and processor. None waits for its disk.
+	// Every lease and every entry waits for the leader's port and processor. None waits for its disk, but only another leader can give its vote to a spare.
 	// It stays while it is timing a silent node, so as not to put off that node's failover.
-	if ailment.Cause != "" && !ailment.Shared && !ailment.OfDisk() {
+	if ailment.Cause != "" && !ailment.Shared && !ailment.OfDisk() || v.agent.failureDetector.fitness(self) == consensus.Unfit {
 		nodes := v.agent.cfg.Roster.Nodes(v.agent.site())
 		timing := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n != self && v.agent.ledger.Nodes[n].Health == ledger.Down })
 		if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n != self && v.agent.orderRunner.mayLead(n) }); i >= 0 && !timing {
@@ -158,4 +157,19 @@ func (h *Handle) SlowDisk() (slow bool) {
 		slow = h.Agent.ledger.Ailing(self) && h.Agent.ledger.Nodes[self].Ailment.Cause == ledger.SlowDisk
 	})
 	return slow
+}
+
+// DiskHangs reports whether this node's disk has stopped answering.
+func (h *Handle) DiskHangs() (hangs bool) {
+	h.Do(func() { hangs = h.Agent.vitals.monitor.DiskHangs() })
+	return hangs
+}
+
+// DiskAils reports whether this node's disk hangs, or the site avoids the node for it.
+func (h *Handle) DiskAils() (ails bool) {
+	h.Do(func() {
+		self := h.Agent.cfg.Self.Node
+		ails = h.Agent.vitals.monitor.DiskHangs() || h.Agent.ledger.Ailing(self) && h.Agent.ledger.Nodes[self].Ailment.OfDisk()
+	})
+	return ails
 }

@@ -59,6 +59,7 @@ func TestADesktopWhoseHostsDiskHangs(t *testing.T) {
 		play(t, func(s stage) {
 			host := s.node("a/1")
 			defer host.afflict()()
+			lose[round](s) // a real guest cannot be paused while its read waits
 			host.daemon.agent.Replica(s.d.name).Reading()
 			require.NotEqual(s, host, s.failsOver("a"))
 		})

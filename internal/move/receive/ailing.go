@@ -20,7 +20,7 @@ func (in *intake) wellEnough(since cluster.Epoch) (err error) {
 			return
 		}
 		switch named, failed := in.hello.On == in.Self, d.Highest > since; {
-		case named && (failed || ailment.Cause == ledger.SlowDisk):
+		case named && (failed || ailment.Cause == ledger.SlowDisk || ailment.Cause == ledger.BadDisk):
 			err = protocol.Refuse("node %s %s; name its site, or another node", in.Self, ailment.Describe())
 		case failed && !in.betterKeeper(state):
 			err = protocol.Refuse("node %s %s, and no other node of its site can take the desktop", in.Self, ailment.Describe())

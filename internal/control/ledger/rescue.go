@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+// relieveAll follows every entry, since whatever kept a drain from beginning may have ended with it.
+func (t *txn) relieveAll() {
+	if t.Version < Version5 {
+		return
+	}
+	var ailing []cluster.Node
+	for node, n := range t.Nodes {
+		if n.Ailment.Lasting && n.Health == Up {
+			ailing = append(ailing, node)
+		}
+	}
+	slices.Sort(ailing)
+	for _, node := range ailing {
+		t.relieve(node)
+	}
+}
+
+// relieve drains a node whose disk is failing or whose port is slow, and ends that drain once it is well. A site drains
+// none by itself while it has too few nodes up to lose one, nor beside any other drain unless that saves a reboot.
+func (t *txn) relieve(node cluster.Node) {
+	n := t.Nodes[node]
+	ailment := n.Ailment
+	switch drain, draining := t.Drains[node]; {
+	case drain.Unasked && !ailment.Lasting:
+		_ = EndDrain{node}.apply(t)
+	case draining || n.Undrained || !t.Failing(node) || !t.mayFail():
+	case ailment.Urgent, (ailment.OfDisk() || ailment.Cause == Delayed && t.Guarded()) && len(t.Drains) == 0:
+		_ = StartDrain{Node: node, By: "site " + string(t.Site)}.apply(t)
+		drain = t.Drains[node]
+		drain.Unasked = true
+		t.Drains[node] = drain
+	}
+}
+
+// rescuing reports whether a desktop must leave its host by the quickest way, which is inside the site, or else reboot (X8).
+func (s *State) rescuing(d *Desktop) bool {
+	return s.Nodes[d.Host.Node].Ailment.Urgent && s.Draining(d.Host.Node)
+}
+
+// hindersRescue reports whether a move would take the desktop by another way than that.
+func (s *State) hindersRescue(d *Desktop, m *Move) bool {
+	return s.rescuing(d) && (m.To != s.Site || !s.open(m.ToNode))
+}
+
+const reasonRescue = "the desktop must first leave a node whose disk is out, and the site then asks for this move again"
+
+// resumeMove asks again for the move that gave way to a rescue, once that is over.
+func (t *txn) resumeMove(d *Desktop) {
+	n := len(d.Moves)
+	if n < 2 || d.Moves[n-2].Reason != reasonRescue || t.Version < Version5 {
+		return
+	}
+	m, rescue := d.Moves[n-2], d.Moves[n-1]
+	switch {
+	case m.Drain > 0 || rescue.Drain == 0 || rescue.Outcome == Pending || t.rescuing(d):
+		return
+	case d.Deletion != nil:
+		defer d.end(t.now, Cancelled, reasonDeleted)
+	case d.Pin != nil && (m.ByUser || m.Following):
+		defer d.end(t.now, Cancelled, "the desktop "+ErrPinned.Error())
+	case t.LostSites[m.To]:
+		defer d.end(t.now, Failed, t.errIfLost(m.To).Error())
+	}
+	t.begin(d, Move{ID: "after-" + rescue.ID, From: t.Site, To: m.To, ToNode: m.ToNode, By: m.By, ByUser: m.ByUser, Following: m.Following, Requested: t.now})
+	d.skipIfThere(t.now)
+}
