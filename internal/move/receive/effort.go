@@ -30,8 +30,9 @@ func (e *effort) slow() bool {
 }
 
 // reassure tells the sender that an answer is coming, for as long as that is due and until stop is called.
-func reassure(due func() bool, write func(frame any) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
+// It also ends with ctx, which work that is stuck in the kernel does not.
+func reassure(ctx context.Context, due func() bool, write func(frame any) error) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
 	var telling sync.WaitGroup
 	telling.Go(func() {
 		for clock.Sleep(ctx, reassureEvery) == nil && (!due() || write(protocol.Working{}) == nil) { //nolint:revive // the condition does the work

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ func TestASenderHearsOfSlowWorkUntilThatSeemsToHang(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var e effort
 		var heard []time.Time
-		stop := reassure(e.slow, func(any) error {
+		stop := reassure(t.Context(), e.slow, func(any) error {
 			heard = append(heard, time.Now())
 			return nil
 		})
@@ -29,5 +30,20 @@ func TestASenderHearsOfSlowWorkUntilThatSeemsToHang(t *testing.T) {
 			last = at
 		}
 		require.WithinDuration(t, began.Add(longestEffort), last, reassureEvery)
+	})
+}
+
+func TestASenderHearsNoMoreOfWorkThatOutlastsItsSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ended, last := time.Now().Add(time.Minute), time.Now()
+		ctx, cancel := context.WithDeadline(t.Context(), ended)
+		defer cancel()
+		stop := reassure(ctx, func() bool { return true }, func(any) error {
+			last = time.Now()
+			return nil
+		})
+		time.Sleep(time.Hour)
+		stop()
+		require.WithinDuration(t, ended, last, reassureEvery)
 	})
 }

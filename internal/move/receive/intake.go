@@ -183,7 +183,7 @@ func (in *intake) wouldKeep(keep ledger.Keep) bool {
 
 // open checks the layers, and takes the standby's memory.
 func (in *intake) open(ctx context.Context) (err error) {
-	defer reassure(func() bool { return true }, in.write)()
+	defer reassure(ctx, func() bool { return !in.Site.DiskHangs() }, in.write)()
 	if err := in.getLayers(ctx); err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (in *intake) follow(ctx context.Context) error {
 		}
 	})
 	if in.conn.Version() >= ledger.Version4 {
-		defer reassure(in.effort.slow, in.write)()
+		defer reassure(ctx, in.effort.slow, in.write)()
 	}
 	for {
 		var err error

@@ -106,8 +106,8 @@ func (m *Mirror) guess(v protocol.Volume) *hashtree.Tree {
 	if m.known && m.theirs.trees[v].Len() > 0 {
 		return m.theirs.trees[v]
 	}
-	if v == protocol.Memory {
-		if shadow := m.source.shadow.Tree(); shadow.Len() > 0 {
+	if kept := m.source.shadow.memory.Load(); v == protocol.Memory && kept != nil {
+		if shadow := kept.Tree(); shadow.Len() > 0 {
 			return shadow
 		}
 	}

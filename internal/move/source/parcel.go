@@ -31,8 +31,8 @@ func (p *Parcel) Release() {
 
 // Remember keeps sent pages of memory, to make their next diffs against. A move would rather lose those than wait for a slow disk.
 func (s *Source) Remember(p *Parcel, moving bool) {
-	if p.volume == protocol.Memory && (!moving || !s.shadow.Stalling()) {
-		s.shadow.Put(p.numbers, p.hashes, p.content)
+	if m := s.shadow.memory.Load(); p.volume == protocol.Memory && m != nil && (!moving || !m.Stalling()) {
+		s.shadow.put(p.numbers, p.hashes, p.content)
 	}
 }
 
@@ -71,7 +71,7 @@ func (s *Source) parcel(theirs *contents, v protocol.Volume, numbers []page.Numb
 		for k, i := range shadowed {
 			wanted[k] = numbers[i]
 		}
-		for k, h := range s.shadow.Read(wanted, func(k int) []byte { return page.At(p.olds, shadowed[k]) }) {
+		for k, h := range s.shadow.read(wanted, func(k int) []byte { return page.At(p.olds, shadowed[k]) }) {
 			if i := shadowed[k]; h == held.Get(numbers[i]) {
 				p.pages[i].Old = page.At(p.olds, i)
 			}

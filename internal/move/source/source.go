@@ -36,12 +36,12 @@ type Source struct {
 	ctx     context.Context
 	working sync.WaitGroup
 
-	opening  sync.Mutex
-	image    *image.Image
-	overlay  *replica.Replica
-	guest    *machine.Machine // nil for a stopped desktop
-	shadow   *standby.Memory  // holds pages as they were last sent
-	releases []func()
+	opening sync.Mutex
+	image   *image.Image
+	overlay *replica.Replica
+	guest   *machine.Machine // nil for a stopped desktop
+	letGo   func()           // of the guest
+	shadow  shadow
 
 	index atomic.Pointer[codec.Index] // of what receivers hold, from the first round that is worth one
 
@@ -52,16 +52,31 @@ type Source struct {
 
 // New returns a source that takes nothing until it is opened. Its background work ends with ctx.
 func New(ctx context.Context, cfg move.Config, record *ledger.Desktop) *Source {
-	return &Source{Record: record, cfg: cfg, ctx: ctx}
+	return &Source{Record: record, cfg: cfg, ctx: ctx, letGo: func() {}, shadow: shadow{diskAils: cfg.Site.DiskAils}}
 }
 
 // Open takes hold of the desktop, unless that has been done.
-func (s *Source) Open(ctx context.Context) (err error) {
+func (s *Source) Open(ctx context.Context) error {
 	s.opening.Lock()
 	defer s.opening.Unlock()
-	if s.overlay != nil {
-		return nil
+	if s.overlay == nil {
+		if err := s.hold(ctx); err != nil {
+			return err
+		}
 	}
+	if s.guest != nil {
+		s.shadow.open(func() (*standby.Memory, func()) {
+			m, release, err := s.cfg.Shelf.Take(ctx, s.Record.Name, s.Record.Spec, s.image)
+			if err != nil && ctx.Err() == nil {
+				s.cfg.Log.Warn("cannot open the copy of a desktop's memory, so its pages are sent whole", "desktop", s.Record.Name, "error", err)
+			}
+			return m, release
+		})
+	}
+	return context.Cause(ctx)
+}
+
+func (s *Source) hold(ctx context.Context) (err error) {
 	if s.image, err = s.cfg.Depot.Readable(ctx, s.Record.Spec.Layers); err != nil {
 		return err
 	}
@@ -78,16 +93,11 @@ func (s *Source) Open(ctx context.Context) (err error) {
 		return errGone
 	}
 	if guest != nil {
-		shadow, release, err := s.cfg.Shelf.Take(ctx, s.Record.Name, s.Record.Spec, s.image)
-		if err != nil {
-			return err
-		}
 		let, ok := guest.Hold()
 		if !ok {
-			release()
 			return errGone
 		}
-		s.shadow, s.releases = shadow, []func(){let, release}
+		s.letGo = let
 	}
 	s.overlay, s.guest = overlay, guest
 	return nil
@@ -96,9 +106,8 @@ func (s *Source) Open(ctx context.Context) (err error) {
 // Close lets go of the desktop. The context must have ended, and no call may be under way.
 func (s *Source) Close() {
 	s.working.Wait()
-	for _, release := range s.releases {
-		release()
-	}
+	s.letGo()
+	s.shadow.close()
 }
 
 // Guest returns the desktop's process, or nil if it is stopped.
@@ -106,8 +115,10 @@ func (s *Source) Guest() *machine.Machine { return s.guest }
 
 // Hurry says whether a move is near its end, when the same pages are sent again and again.
 func (s *Source) Hurry(on bool) {
+	if m := s.shadow.memory.Load(); m != nil {
+		m.Hurry(on)
+	}
 	if s.guest != nil {
-		s.shadow.Hurry(on)
 		s.guest.KeepScanned(on)
 	}
 }
@@ -197,12 +208,16 @@ func unpack(blocks []store.Block, hashes []page.Hash, content []byte) (err error
 
 // Leave keeps the memory that has been audited as a standby.
 func (s *Source) Leave(ctx context.Context, actual *hashtree.Tree) error {
-	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, s.shadow.Tree())), policy.MostBatch) {
+	m := s.shadow.memory.Load()
+	if m == nil {
+		return nil
+	}
+	for numbers := range slices.Chunk(slices.Collect(hashtree.Diff(actual, m.Tree())), policy.MostBatch) {
 		hashes, content, err := s.read(ctx, protocol.Memory, numbers)
 		if err != nil {
 			return err
 		}
-		s.shadow.Put(numbers, hashes, content)
+		s.shadow.put(numbers, hashes, content)
 		page.Return(content)
 	}
 	return nil

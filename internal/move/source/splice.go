@@ -32,7 +32,7 @@ func (m *Mirror) splicer(ctx context.Context) func(*Parcel) {
 		case codec.Disk:
 			return m.Covers(protocol.Disk) && s.readBlock(ctx, ref.Number, heldDisk.Get(ref.Number), dst)
 		}
-		return s.shadow.Read([]page.Number{ref.Number}, func(int) []byte { return dst })[0] == held.Get(ref.Number)
+		return s.shadow.read([]page.Number{ref.Number}, func(int) []byte { return dst })[0] == held.Get(ref.Number)
 	}
 	return func(p *Parcel) {
 		anchors := make([]codec.Anchors, len(p.pages))
