@@ -76,7 +76,7 @@ func TestDiskServeEndsWhenTheClusterRefusesTheDisk(t *testing.T) {
 	device := attach(t, uri)
 	stopHarbor()
 	require.Error(t, device.Zero(t.Context(), 0, 1))
-	require.Equal(t, outcome{exitRefused, "", "driftdesk: nbd: connect: there is no desktop alice\n"}, <-done)
+	require.Equal(t, outcome{exitRefused, "", "driftdesk: there is no desktop alice\n"}, <-done)
 }
 
 func TestDiskServeOutlastsAShortageOfDescriptors(t *testing.T) {
