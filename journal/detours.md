@@ -13,8 +13,20 @@ Only the last was built. The first two were judged by reading the code, since ne
 It needed little: datagrams could already be relayed, for RELEASE, and a knock was already answered, for `doctor`. Its number now names the third node, so that the answer comes back the same way.
 Nodes of protocol version 3 answer direct knocks and so are never detoured to, and a site that is being upgraded is no worse off than before.
 
-A tester's firewall dropped only TCP. Knocks were answered, and a host that was cut so from its leader lost its desktops' memory. So a dial that gets no answer, while a knock does, now sets the direct way's answers aside until a dial succeeds.
-That takes about 2 s, in which a lease may lapse. Between sites it is not enough, since knocks may choose a third node that the same firewall stops. Passing such a node over for 15 s was tried: 4 of 10 first visits then arrived within a minute, and the rest could not fetch their layer. That was not kept, and [a later fix](bugs/tcp-firewall-stops-moves.md) has the cause. The simulation does not have this part.
+## Faults that spare UDP
+
+A firewall may stop only TCP. Knocks are then answered, and a host that is cut so from its leader loses its desktops' memory.
+
+| Rule | Result |
+|---|---|
+| Callers' failed dials set the direct way's answers aside | 2 to 8 s. It [missed resets](bugs/rejected-tcp-reboots-desktops.md), [was late for open connections](bugs/tcp-only-cut-stalls.md) and [took cancellations for a firewall](bugs/cancelled-dials-cause-detour.md) |
+| And a third node that fails too is passed over for 15 s | 4 of 10 first visits arrived within a minute |
+| A connection with every knock | Not built: four a second for each pair in a site, and several times the bytes below between sites |
+| A way must take a probe's connection to be chosen. The chosen way must when a caller asks | Kept: 0.75 s inside a site, and no connection while no caller is in trouble |
+
+A probe connects only after its way has answered a knock, and the way's 350 ms of patience begin at that answer. So a daemon that restarts is never a reason for a detour.
+It connects to the API only if a caller has missed that port. Were both always needed, an API that no node reaches would rule out every detour round a real cut.
+The simulation has no cut that tells TCP from UDP. The finder's own tests do, on a virtual clock.
 
 ## What knocks cost
 

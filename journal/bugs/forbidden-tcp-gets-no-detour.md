@@ -10,4 +10,6 @@ A firewall that rejects TCP with an ICMP message should act alike, and was not t
 **Fix.** Failed dials that begin within 2 s of each other count as one, from the start of the first. One that is answered, or refused, ends the series.
 A path that is cut twice within such a series can pass for a firewall. That costs a detour until the next direct dial, 2 s later.
 
+[A way's own probe](../detours.md#faults-that-spare-udp) has since replaced that rule.
+
 **Test.** `TestARuleThatForbidsOnlyTCPBetweenNeighboursIsGoneRound`. Before the fix it found no detour in 20 runs of 20.

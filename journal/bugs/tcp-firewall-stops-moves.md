@@ -8,4 +8,6 @@
 
 **Cost.** Each pair of nodes takes up to about 8 s to learn this, when it first needs a connection.
 
+[A way's own probe](../detours.md#faults-that-spare-udp) has since replaced that rule.
+
 **Test.** `TestAFirewallThatDropsOnlyTCPBetweenSitesIsGoneRound`.

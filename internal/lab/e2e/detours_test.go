@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,16 @@ func TestAMoveArrivesWhileItsHostAndTheFarSchedulerHaveBothLostTheirWAN(t *testi
 
 // It needs nft.
 func TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
+	wallOffTheLeader(t, "drop")
+}
+
+// It needs nft.
+func TestAFirewallThatResetsTCPBetweenNeighboursIsGoneRound(t *testing.T) {
+	wallOffTheLeader(t, "reject with tcp reset")
+}
+
+// wallOffTheLeader gives a desktop's host a rule for TCP from its leader.
+func wallOffTheLeader(t *testing.T, verdict string) {
 	w := newWorld(t, shaped(100))
 	d, leader := w.boot("alice", light()), w.leaderOf(north)
 	if d.host() == leader {
@@ -115,8 +126,15 @@ func TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound(t *testing.T) {
 	}
 	host := d.host()
 	nft := func(rules string) { require.NoError(t, w.links().Do(host, exec.Command("nft", rules).Run)) }
-	nft(fmt.Sprintf("add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in ip saddr %s meta l4proto tcp drop",
-		netip.MustParseAddrPort(w.nodes[leader].APIListen).Addr()))
+	nft(fmt.Sprintf("add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in ip saddr %s meta l4proto tcp %s",
+		netip.MustParseAddrPort(w.nodes[leader].APIListen).Addr(), verdict))
+	cut := time.Now()
+	w.eventually(func(c *assert.CollectT) {
+		assert.Regexp(c, "the way to a node has changed.*to="+string(host), w.log(leader))
+		assert.Regexp(c, "the way to a node has changed.*to="+string(leader), w.log(host))
+	})
+	t.Logf("both ends had a detour after %v", time.Since(cut))
+	require.Less(t, time.Since(cut), 3*time.Second)
 	w.alarm(north, fmt.Sprintf("%s has no direct path to %s", host, leader))
 	d.writes()
 	move(d, south)

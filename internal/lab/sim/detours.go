@@ -56,7 +56,13 @@ func (y *way) knock() {
 
 func (y *way) knockBy(via cluster.Node) {
 	net, third := &y.from.w.net, y.from.w.byName[via]
-	answered := func() { y.from.tell(y.to, func(f *detour.Finder, now clock.Time) { f.Answered(now, via) }) }
+	answered := func() {
+		y.from.tell(y.to, func(f *detour.Finder, now clock.Time) {
+			if port := f.Answered(now, via); port != 0 { // no simulated cut tells TCP from UDP
+				f.Connected(now, via, port)
+			}
+		})
+	}
 	net.through(y.from.node, third, y.to, nil, func() {
 		peer := y.to.daemon
 		if peer == nil {

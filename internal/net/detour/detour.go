@@ -3,8 +3,11 @@
 // One node that has lost its WAN, or two that have lost each other, then cost a moment and no more. Nothing above the
 // transport has to know which of them leads, schedules, keeps or hosts anything.
 //
-// A Finder has no clock, socket or goroutine. It says when to knock and by which ways, and is told of the answers.
+// A Finder has no clock, socket or goroutine. It says when to knock or connect and by which ways, and is told what passed.
 // A knock's answer comes back the way that it went, so a way counts only if it works in both directions, as TCP needs.
+//
+// Only those probes decide. A way is chosen once it has answered knocks and taken a connection, and is kept while it answers.
+// A caller whose connection fails can only have it asked for another. A peer that is down fails by every way alike, so none is changed.
 package detour
 
 import (
@@ -19,6 +22,15 @@ import (
 
 // Direct stands in for a third node where there is none.
 const Direct cluster.Node = ""
+
+// A Port is one of the peer's TCP ports. Zero is none.
+type Port byte
+
+// These numbers are sent to third nodes. A probe of a port includes those before it, which matter more.
+const (
+	PeerPort Port = iota + 1
+	APIPort
+)
 
 // Never is when a Finder is due that waits to be used.
 const Never = clock.Time(math.MaxInt64)
@@ -37,7 +49,7 @@ const (
 	// A knock that has no answer is repeated, ever more slowly, until nothing has been sent for linger.
 	quickest, slowest, linger = 120 * time.Millisecond, 2 * time.Second, 3 * time.Second
 
-	// patience is how long a way is silent before it is left for one that answers.
+	// patience is how long a way owes an answer or a connection before it is left for one that gives both.
 	patience = 350 * time.Millisecond
 
 	// steadyFor is how long the direct way answers before a detour that works is left. Each change costs new connections.
@@ -64,15 +76,20 @@ type Finder struct {
 	directOwed, viaOwed          clock.Time // since when knocks by that way have had no answer, or zero
 	mended                       clock.Time // since when the direct way has answered beside the detour, or zero
 
-	// A third node must answer twice, since a peer that is starting can miss a direct knock and hear the next.
-	hopes []cluster.Node // that have answered once in this search
-	hoped clock.Time
-	turn  int
+	lacked    Port       // that the direct way must reach before the detour is left
+	suspected Port       // that the chosen way is to be asked for a connection to, or zero
+	connOwed  clock.Time // since when it has answered knocks without taking one, or zero
+
+	// A third node must answer again after its connection, since a peer that is starting can miss a direct knock and hear the next.
+	hopes   []cluster.Node        // that have answered in this search
+	reached map[cluster.Node]Port // by them
+	hoped   clock.Time
+	turn    int
 }
 
 // NewFinder returns a Finder that has chosen the direct way.
 func NewFinder(roster *cluster.Roster, self, to cluster.Node) *Finder {
-	return &Finder{self: self, to: to, roster: roster}
+	return &Finder{self: self, to: to, roster: roster, reached: map[cluster.Node]Port{}}
 }
 
 // Via returns the node through which to send, or Direct, and since when that has been so.
@@ -91,6 +108,14 @@ func (f *Finder) Dial(now clock.Time) {
 	f.used, f.doubted, f.dialled = now, cmp.Or(f.doubted, now), true
 }
 
+// Suspect says that a connection to a port has failed or is slow, for whatever reason. It asks for a probe, and is no evidence.
+func (f *Finder) Suspect(now clock.Time, port Port) {
+	if f.suspected == 0 || port < f.suspected {
+		f.suspected, f.connOwed = port, 0
+	}
+	f.Dial(now)
+}
+
 // listens reports whether hearing the peer will do for an answer. If only the way out is cut, the peer hears nothing, and its search shows that.
 func (f *Finder) listens() bool { return f.via == Direct && f.self.Site() != f.to.Site() }
 
@@ -104,12 +129,22 @@ func (f *Finder) Heard(now clock.Time) {
 // Sought says that the peer has knocked through a third node.
 func (f *Finder) Sought(now clock.Time) { f.sought, f.heard = now, 0 }
 
-// owed returns since when the chosen way has not answered, or zero.
-func (f *Finder) owed() clock.Time {
+// owed returns since when the chosen way has failed its probe, or zero.
+func (f *Finder) owed() clock.Time { return cmp.Or(f.connOwed, f.answerOwed()) }
+
+func (f *Finder) answerOwed() clock.Time {
 	if f.via == Direct {
 		return f.directOwed
 	}
 	return f.viaOwed
+}
+
+// wanted returns the port that a third node must reach to be better than the chosen way.
+func (f *Finder) wanted(now clock.Time) Port {
+	if f.connOwed == 0 || overdue(f.answerOwed(), now) {
+		return PeerPort
+	}
+	return f.suspected
 }
 
 func overdue(owed, now clock.Time) bool { return owed != 0 && now.Sub(owed) >= patience }
@@ -136,6 +171,9 @@ func (f *Finder) Knock(now clock.Time) []cluster.Node {
 	}
 	if overdue(f.directOwed, now) {
 		f.mended = 0
+	}
+	if f.connOwed != 0 && now.Sub(f.connOwed) >= linger { // no way does better, so the search ends until it is asked for again
+		f.acquit()
 	}
 	ways := []cluster.Node{Direct}
 	if f.via != Direct {
@@ -171,29 +209,72 @@ func (f *Finder) nextThirds() (thirds []cluster.Node) {
 	return thirds
 }
 
-// Answered takes the answer to a knock that went by the given way.
-func (f *Finder) Answered(now clock.Time, via cluster.Node) {
+// Answered takes the answer to a knock that went by the given way. It returns the port, if any, to connect to by that way now.
+func (f *Finder) Answered(now clock.Time, via cluster.Node) Port {
 	switch {
-	case via == Direct:
-		if f.directOwed, f.hopes = 0, nil; f.mended == 0 {
-			f.mended = now
-		}
-		if f.via != Direct && (now.Sub(f.mended) >= steadyFor || overdue(f.viaOwed, now) || now.Sub(f.used) >= linger) {
-			f.choose(Direct, now)
-		}
 	case via == f.via:
-		f.viaOwed, f.hopes = 0, nil
+		return f.chosenAnswered(now)
+	case via == Direct:
+		return f.lacked
 	case f.owed() == 0:
+		return 0
 	case !slices.Contains(f.hopes, via):
 		f.hopes, f.hoped = append(f.hopes, via), now
-	case overdue(f.owed(), now):
-		f.choose(via, now)
+	case f.reached[via] >= f.wanted(now):
+		if overdue(f.owed(), now) {
+			f.choose(via, now)
+		}
+		return 0
+	}
+	return f.wanted(now)
+}
+
+func (f *Finder) chosenAnswered(now clock.Time) Port {
+	wasAway := overdue(f.answerOwed(), now)
+	if f.viaOwed = 0; f.via == Direct {
+		f.directOwed = 0
+	}
+	if f.suspected == 0 {
+		f.acquit()
+		return 0
+	}
+	if f.connOwed == 0 || wasAway {
+		f.connOwed = now
+	}
+	return f.suspected
+}
+
+// Connected says that a way has taken the connection that Answered asked for.
+func (f *Finder) Connected(now clock.Time, via cluster.Node, port Port) {
+	switch {
+	case via == f.via:
+		if port >= f.suspected {
+			f.acquit()
+		}
+	case via == Direct && port < f.lacked:
+	case via == Direct:
+		f.directOwed, f.mended = 0, cmp.Or(f.mended, now)
+		if now.Sub(f.mended) >= steadyFor || overdue(f.owed(), now) || now.Sub(f.used) >= linger {
+			f.choose(Direct, now)
+		}
+	case slices.Contains(f.hopes, via):
+		f.reached[via] = port
 	}
 }
 
+// Abandon gives up a detour whose third node has left the cluster.
+func (f *Finder) Abandon(now clock.Time) { f.choose(Direct, now) }
+
 func (f *Finder) choose(via cluster.Node, now clock.Time) {
 	if f.via == Direct || via == Direct {
-		f.since = now
+		f.since, f.lacked = now, f.wanted(now)
 	}
-	f.via, f.viaOwed, f.mended, f.hopes = via, 0, 0, nil
+	f.via, f.viaOwed, f.mended = via, 0, 0
+	f.acquit()
+}
+
+// acquit ends any suspicion of the chosen way, and forgets what the search has found.
+func (f *Finder) acquit() {
+	f.suspected, f.connOwed, f.hopes = 0, 0, nil
+	clear(f.reached)
 }

@@ -21,6 +21,11 @@ type bench struct {
 	hears  bool
 	knocks int
 	coming map[clock.Time][]cluster.Node
+
+	walls    map[cluster.Node]Port // the first port that a way does not reach, although it may take knocks
+	dials    Port                  // that a caller keeps failing to reach
+	connects int
+	opening  map[clock.Time][]func()
 }
 
 func newBench(t *testing.T, to cluster.Node, trip time.Duration) *bench {
@@ -30,14 +35,34 @@ func newBench(t *testing.T, to cluster.Node, trip time.Duration) *bench {
 	}
 	roster, err := cluster.NewRoster(contacts)
 	require.NoError(t, err)
-	return &bench{Finder: NewFinder(roster, "a/1", to), now: clock.Time(time.Hour), trip: trip, coming: map[clock.Time][]cluster.Node{}}
+	return &bench{Finder: NewFinder(roster, "a/1", to), now: clock.Time(time.Hour), trip: trip, coming: map[clock.Time][]cluster.Node{}, opening: map[clock.Time][]func(){}}
+}
+
+// connect takes a round trip, or three through a node of the other site.
+func (b *bench) connect(via cluster.Node, port Port) {
+	if b.connects++; b.walls[via] != 0 && b.walls[via] <= port {
+		return
+	}
+	at := b.now.Add(b.trip)
+	if via != Direct && via.Site() != b.self.Site() {
+		at = b.now.Add(3 * b.trip)
+	}
+	b.opening[at] = append(b.opening[at], func() { b.Connected(at, via, port) })
 }
 
 // run lets time pass with the given ways working, and returns the way that is then chosen.
 func (b *bench) run(length time.Duration, works ...cluster.Node) cluster.Node {
 	for end := b.now.Add(length); b.now < end; b.now = b.now.Add(time.Millisecond) {
+		for _, opened := range b.opening[b.now] {
+			opened()
+		}
 		for _, via := range b.coming[b.now] {
-			b.Answered(b.now, via)
+			if port := b.Answered(b.now, via); port != 0 {
+				b.connect(via, port)
+			}
+		}
+		if b.dials != 0 {
+			b.Suspect(b.now, b.dials)
 		}
 		if !b.idle {
 			b.Use(b.now)
@@ -109,6 +134,54 @@ func TestAPeerAtAnotherSiteThatIsHeardGetsNoKnockUntilItIsDialledOrSearches(t *t
 	require.Equal(t, 1, b.knocks)
 	b.Sought(b.now)
 	require.EqualValues(t, "a/2", b.run(FoundWithin, "a/2"))
+}
+
+func TestAWayThatTakesOnlyKnocksIsLeftForOneThatTakesConnections(t *testing.T) {
+	for to, trip := range map[cluster.Node]time.Duration{"a/2": time.Millisecond, "b/1": 80 * time.Millisecond} {
+		for _, port := range []Port{PeerPort, APIPort} {
+			b, all := newBench(t, to, trip), []cluster.Node{Direct, "a/3", "a/4", "a/5"}
+			b.run(time.Second+time.Millisecond, all...)
+			require.Zero(t, b.connects)
+			b.walls = map[cluster.Node]Port{Direct: port, "a/3": port, "a/4": port}
+			b.Suspect(b.now, port)
+			require.EqualValues(t, "a/5", b.run(FoundWithin, all...))
+			_, found := b.Via()
+			require.EqualValues(t, "a/5", b.run(time.Minute, all...))
+			_, since := b.Via()
+			require.Equal(t, found, since, "the detour flapped")
+			b.walls = nil
+			require.Equal(t, Direct, b.run(2*steadyFor, all...))
+		}
+	}
+}
+
+func TestCallersErrorsAloneChangeNoWay(t *testing.T) {
+	all := []cluster.Node{Direct, "a/3", "a/4", "a/5", "b/2"}
+	for _, to := range []cluster.Node{"a/2", "b/1"} {
+		for _, trip := range []time.Duration{time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond} {
+			for _, away := range []time.Duration{0, 200 * time.Millisecond, time.Second, 10 * time.Second} {
+				b := newBench(t, to, trip)
+				b.dials = PeerPort
+				b.run(5*time.Second, all...)
+				b.run(away)
+				for knocks := b.knocks; b.knocks == knocks; { // it starts between one round's direct knock and the others
+					b.run(time.Millisecond, all[1:]...)
+				}
+				b.run(5*time.Second, all...)
+				_, since := b.Via()
+				require.Zero(t, since, "to %s, which is %v away and took %v to restart", to, trip, away)
+			}
+		}
+	}
+}
+
+func TestAnAPIThatNoWayReachesCostsNoDetourRoundACut(t *testing.T) {
+	b := newBench(t, "a/2", time.Millisecond)
+	b.walls, b.dials = map[cluster.Node]Port{Direct: APIPort, "a/3": APIPort}, APIPort
+	require.Equal(t, Direct, b.run(10*time.Second, Direct, "a/3"))
+	require.EqualValues(t, "a/3", b.run(FoundWithin, "a/3"))
+	b.run(10*time.Second, "a/3")
+	require.Equal(t, Direct, b.run(2*steadyFor, Direct, "a/3"))
 }
 
 func TestKnocksAreFewAndEndWithUse(t *testing.T) {

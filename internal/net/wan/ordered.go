@@ -159,8 +159,8 @@ func stuck(info *unix.TCPInfo, acked uint64) bool {
 func (l *orderedLane) peerAnswers(c *Conn) bool {
 	ctx, cancel := context.WithTimeout(c.ctx, laneDialTimeout)
 	defer cancel()
-	l.peer.way.tell((*detour.Finder).Dial)
-	conn, err := l.t.reachBy(ctx, l.peer, c.leg, peerPort, laneRedial)
+	l.peer.way.suspect(detour.PeerPort)
+	conn, err := l.t.reachBy(ctx, l.peer, c.leg, detour.PeerPort, laneRedial)
 	if err == nil {
 		conn.Close()
 	}

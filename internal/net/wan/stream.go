@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/accept"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/places"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 )
 
 const (
@@ -69,7 +70,7 @@ func (c *Conn) limitUnsent() error {
 }
 
 func (t *Transport) dial(ctx context.Context, to *peer, purpose string, redial time.Duration) (*Conn, error) {
-	p, err := t.reach(ctx, to, peerPort, redial)
+	p, err := t.reach(ctx, to, detour.PeerPort, redial)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Node, err)
 	}

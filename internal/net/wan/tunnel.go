@@ -24,17 +24,13 @@ const (
 
 	// tunnelBuffer bounds what waits at the third node, out of sight of the sender's pacing, for a link that is slower than the LAN.
 	tunnelBuffer = 128 << 10
+
+	// slowDial is when a dial has its way probed, although its caller still waits.
+	slowDial = 200 * time.Millisecond
 )
 
-type port byte
-
-const (
-	peerPort port = iota + 1
-	apiPort
-)
-
-func (p port) of(c cluster.Contact) string {
-	if p == apiPort {
+func addressOf(c cluster.Contact, port detour.Port) string {
+	if port == detour.APIPort {
 		return c.API
 	}
 	return c.Address
@@ -51,17 +47,17 @@ type pipe struct {
 }
 
 // reach connects to one of a node's ports by the way to it, and begins again if that changes meanwhile.
-func (t *Transport) reach(ctx context.Context, p *peer, at port, redial time.Duration) (pipe, error) {
+func (t *Transport) reach(ctx context.Context, p *peer, at detour.Port, redial time.Duration) (pipe, error) {
 	for {
 		leg := p.way.tell((*detour.Finder).Dial)
-		began := time.Now()
-		stuck := time.AfterFunc(stuckAfter, func() { p.way.dialFailed(leg, began) })
+		slow := time.AfterFunc(slowDial, func() { p.way.suspect(at) })
 		conn, err := t.reachBy(ctx, p, leg, at, redial)
-		if stuck.Stop(); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
-			p.way.dialAnswered(leg)
-			return conn, err
+		if slow.Stop(); err == nil {
+			return conn, nil
 		}
-		p.way.dialFailed(leg, began)
+		if p.way.suspect(at); errors.Is(err, syscall.ECONNREFUSED) {
+			return conn, err // most likely the daemon is down, and the caller has another node to try
+		}
 		select { // a missing route fails at once, before a detour has been found
 		case <-leg.ctx.Done():
 		case <-time.After(detour.FoundWithin):
@@ -72,12 +68,12 @@ func (t *Transport) reach(ctx context.Context, p *peer, at port, redial time.Dur
 	}
 }
 
-func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at port, redial time.Duration) (pipe, error) {
+func (t *Transport) reachBy(ctx context.Context, p *peer, leg *leg, at detour.Port, redial time.Duration) (pipe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leg.ctx, cancel)()
 	if leg.via == nil {
-		tcp, err := t.connect(ctx, at.of(p.Contact), redial)
+		tcp, err := t.connect(ctx, addressOf(p.Contact, at), redial)
 		return pipe{tcp, tcp, p.way, leg}, err
 	}
 	outer, err := t.dialDirectly(ctx, leg.via.Contact, tunnelPurpose, redial)
@@ -106,7 +102,7 @@ func (t *Transport) DialAPI(ctx context.Context, network, address string) (net.C
 			if err != nil {
 				return nil, err
 			}
-			conn, err := t.reach(ctx, p, apiPort, streamRedial)
+			conn, err := t.reach(ctx, p, detour.APIPort, streamRedial)
 			if err != nil {
 				return nil, err
 			}
@@ -153,7 +149,7 @@ func (t *Transport) connectOnward(outer *Conn) (*Conn, error) {
 	if !known || t.config.Roster.Removed(to.Node) {
 		return nil, errors.New("its recipient is not in the roster")
 	}
-	tcp, err := t.connect(ctx, port(request[0]).of(to), streamRedial)
+	tcp, err := t.connect(ctx, addressOf(to, detour.Port(request[0])), streamRedial)
 	if err != nil {
 		return nil, err
 	}

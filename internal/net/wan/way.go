@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -26,9 +24,7 @@ type way struct {
 	due    clock.Time // for which the timer is set
 	leg    *leg
 
-	answeredAt []time.Time  // the last few direct knocks
-	udpOnly    bool         // the direct way takes knocks and no connections, so its answers do not count
-	shunned    cluster.Site // and nor do those through this site's nodes, which meet the same firewall
+	probing map[cluster.Node]bool // the ways by which a probe's connection is being made
 
 	trip, leastTrip time.Duration // of knocks by the chosen way
 }
@@ -38,9 +34,6 @@ type leg struct {
 	via *peer // nil for the direct way
 	ctx context.Context
 	end context.CancelFunc
-
-	// When the first and the last of its latest dials began, if those have all failed. The way's lock guards them.
-	firstFailed, lastFailed time.Time
 }
 
 func newLeg(via *peer) *leg {
@@ -49,12 +42,17 @@ func newLeg(via *peer) *leg {
 }
 
 func newWay(t *Transport, p *peer) *way {
-	return &way{t: t, p: p, finder: detour.NewFinder(t.config.Roster, t.self, p.Node), due: detour.Never, leg: newLeg(nil)}
+	return &way{t: t, p: p, finder: detour.NewFinder(t.config.Roster, t.self, p.Node), due: detour.Never, leg: newLeg(nil), probing: map[cluster.Node]bool{}}
 }
 
 // use returns the way by which to send now, and sees to it that the way is watched.
 func (w *way) use() *leg {
 	return w.tell((*detour.Finder).Use)
+}
+
+// suspect has the chosen way probed as far as a port.
+func (w *way) suspect(port detour.Port) {
+	w.tell(func(f *detour.Finder, now clock.Time) { f.Suspect(now, port) })
 }
 
 // tell gives the finder some news, and returns the way that is then chosen.
@@ -68,11 +66,15 @@ func (w *way) tell(news func(*detour.Finder, clock.Time)) *leg {
 
 // follow acts on what the finder now says. It needs the lock.
 func (w *way) follow() {
-	if via, _ := w.finder.Via(); via != w.leg.node() {
-		third, _ := w.t.peer(via) // nil for the direct way, and for a node that has just been removed
+	via, _ := w.finder.Via()
+	third, err := w.t.third(via)
+	if err != nil {
+		w.finder.Abandon(w.t.now())
+	}
+	if third != w.leg.via {
 		w.leg.end()
 		w.leg, w.leastTrip = newLeg(third), 0
-		w.t.config.Log.Info("the way to a node has changed", "to", w.p.Node, "through", via)
+		w.t.config.Log.Info("the way to a node has changed", "to", w.p.Node, "through", w.leg.node())
 	}
 	due := w.finder.Due()
 	if due == w.due {
@@ -84,6 +86,14 @@ func (w *way) follow() {
 	if due != detour.Never {
 		w.timer = time.AfterFunc(due.Sub(w.t.now()), func() { w.t.spawn(w.knock) })
 	}
+}
+
+// third returns the node that a way goes through, which is nil for the direct one.
+func (t *Transport) third(via cluster.Node) (third *peer, err error) {
+	if via != detour.Direct {
+		third, err = t.peer(via)
+	}
+	return third, err
 }
 
 func (l *leg) node() cluster.Node {
@@ -102,12 +112,13 @@ func (w *way) knock() {
 	}
 	for _, via := range w.finder.Knock(now) {
 		var number runID
-		third, err := w.t.peer(via)
-		if err == nil {
+		third, err := w.t.third(via)
+		if err != nil {
+			continue
+		}
+		if third != nil {
 			tag := third.Tag()
 			copy(number[:], tag[:])
-		} else if via != detour.Direct {
-			continue
 		}
 		binary.BigEndian.PutUint32(number[tagSize:], micros(now))
 		hop, packet := w.p.through(third, w.p.knock(number))
@@ -126,86 +137,44 @@ func (w *way) answered(number runID) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if via.Node == detour.Direct {
-		if w.answeredAt = append(w.answeredAt[max(len(w.answeredAt)-keptAnswers, 0):], time.Now()); w.udpOnly {
-			return
-		}
-	}
-	if via.Node != detour.Direct && via.Node.Site() == w.shunned {
-		return
-	}
 	now := w.t.now()
-	w.finder.Answered(now, via.Node)
+	if port := w.finder.Answered(now, via.Node); port != 0 && !w.probing[via.Node] {
+		w.probing[via.Node] = w.t.spawn(func() { w.probe(via.Node, port) })
+	}
 	if w.follow(); via.Node == w.leg.node() {
 		w.trip = time.Duration(micros(now)-binary.BigEndian.Uint32(number[tagSize:])) * time.Microsecond
 		w.leastTrip = min(cmp.Or(w.leastTrip, w.trip), w.trip)
 	}
 }
 
-const (
-	keptAnswers = 8
+// A probe outlasts two lost packets before its way is left, and has time for the three round trips to a far third node.
+const connectEvery, connectWithin = 150 * time.Millisecond, 3 * time.Second
 
-	// A connection is asked for several times within refutedAfter. One that is still not taken so long after an answer meets a firewall.
-	refutedAfter = 2 * streamRedial
-	redialEvery  = 2 * time.Second
-
-	// stuckAfter is when a dial counts as failed, although its caller still waits.
-	stuckAfter = 2 * time.Second
-
-	// Failed dials that begin within seriesGap of each other count as one, since a firewall may fail each at once.
-	seriesGap = 2 * time.Second
-)
-
-// answeredBetween reports whether a direct knock has been. It needs the lock.
-func (w *way) answeredBetween(from, to time.Time) bool {
-	return slices.ContainsFunc(w.answeredAt, func(at time.Time) bool { return at.After(from) && at.Before(to) })
-}
-
-// dialAnswered ends a series of failed dials.
-func (w *way) dialAnswered(by *leg) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	by.firstFailed, by.lastFailed = time.Time{}, time.Time{}
-}
-
-// dialFailed follows a dial that has had no answer since it began.
-// A firewall between sites is at one end, so if it stops a detour too, a third node of the other site is beside it.
-func (w *way) dialFailed(by *leg, began time.Time) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if began.Sub(by.lastFailed) > seriesGap {
-		by.firstFailed = began
-	}
-	by.lastFailed = began
-	switch {
-	case by != w.leg:
-		return
-	case by.via == nil && !w.udpOnly && w.answeredBetween(by.firstFailed, time.Now().Add(-refutedAfter)):
-		w.udpOnly = w.t.spawn(w.redial)
-	case by.via != nil && w.udpOnly && w.p.Node.Site() != w.t.self.Site() && time.Since(began) >= refutedAfter:
-		w.shunned = by.via.Node.Site()
-	default:
-		return
-	}
-	w.finder.Dial(w.t.now())
-	w.follow()
-}
-
-// redial ends udpOnly once the direct way takes a connection, or answers nothing at all.
-func (w *way) redial() {
-	for udpOnly := true; udpOnly && clock.Sleep(w.t.ctx, redialEvery) == nil; {
-		ctx, cancel := context.WithTimeout(w.t.ctx, laneDialTimeout)
-		conn, err := w.t.connect(ctx, w.p.Address, streamRedial)
-		if cancel(); err == nil {
-			conn.Close()
+// probe makes the connections that the finder has asked for.
+func (w *way) probe(via cluster.Node, last detour.Port) {
+	err := w.connect(via, last)
+	w.tell(func(f *detour.Finder, now clock.Time) {
+		if delete(w.probing, via); err == nil {
+			f.Connected(now, via, last)
 		}
-		w.mu.Lock()
-		udpOnly = err != nil && !errors.Is(err, syscall.ECONNREFUSED) && w.answeredBetween(time.Now().Add(-maxSilence-redialEvery), time.Now())
-		if w.udpOnly = udpOnly; !udpOnly {
-			w.shunned = ""
-		}
-		w.mu.Unlock()
+	})
+}
+
+func (w *way) connect(via cluster.Node, last detour.Port) error {
+	third, err := w.t.third(via)
+	if err != nil {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(w.t.ctx, connectWithin)
+	defer cancel()
+	for port := detour.PeerPort; port <= last; port++ {
+		conn, err := w.t.reachBy(ctx, w.p, &leg{via: third, ctx: ctx}, port, connectEvery)
+		if err != nil {
+			return err
+		}
+		conn.Close()
+	}
+	return nil
 }
 
 // thirdOf returns the node that a way's knock went through, which has no name if it went directly. Any other knock has none.

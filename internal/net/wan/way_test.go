@@ -11,14 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/detour"
 )
 
 // editing gives a transport a roster of its own, in which one node's contact is changed.
 func (b *testbed) editing(node cluster.Node, edit func(*cluster.Contact)) func(*Transport) {
 	return func(t *Transport) {
 		var contacts []cluster.Contact
-		for name, n := range b.nodes {
-			if contacts = append(contacts, n.contact); name == node {
+		for name := range b.nodes {
+			contact, _ := t.config.Roster.Contact(name)
+			if contacts = append(contacts, contact); name == node {
 				edit(&contacts[len(contacts)-1])
 			}
 		}
@@ -69,6 +71,95 @@ func TestAllTrafficGoesThroughAThirdNodeOfEitherSite(t *testing.T) {
 	}
 }
 
+// wayTo returns the way that a node has chosen.
+func (n *testNode) wayTo(to cluster.Node) *leg {
+	p, err := n.peer(to)
+	require.NoError(n.bed.tb, err)
+	return p.way.use()
+}
+
+// refusedBy has a transport look for a node at an address that passes datagrams on, and refuses connections.
+func (b *testbed) refusedBy(node cluster.Node) func(*Transport) {
+	var wall testNode
+	wall.bed = b
+	wall.take(bindAny(ownHost()))
+	wall.listener.Close()
+	return func(t *Transport) {
+		b.editing(node, func(c *cluster.Contact) { c.Address = wall.listener.Addr().String() })(t)
+		near, far := t.udp.LocalAddr(), b.nodes[node].socket.LocalAddr()
+		other := map[string]net.Addr{near.String(): far, far.String(): near}
+		go func() {
+			for packet := make([]byte, maxPacket); ; {
+				size, from, err := wall.socket.ReadFrom(packet)
+				if err != nil {
+					return
+				}
+				_, _ = wall.socket.WriteTo(packet[:size], other[from.String()])
+			}
+		}()
+	}
+}
+
+func TestAWayThatAnswersKnocksAndRefusesConnectionsIsGoneRound(t *testing.T) {
+	for _, to := range []cluster.Node{"a/2", "b/1"} {
+		t.Run(string(to), func(t *testing.T) {
+			t.Parallel()
+			bed := newTestbed(t, "a", "b")
+			bed.start("a/3")
+			from := bed.start("a/1", bed.refusedBy(to))
+			repeat(from, bed.start(to), Control, "round the firewall")
+			require.Equal(t, []cluster.Node{to}, from.Detoured(0))
+		})
+	}
+}
+
+func TestAWayThatLacksOnlyTheAPIIsGoneRound(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a")
+	api, err := net.Listen("tcp", ownHost()+":0")
+	require.NoError(t, err)
+	defer api.Close()
+	shut, err := net.Listen("tcp", ownHost()+":0")
+	require.NoError(t, err)
+	shut.Close()
+	from := bed.start("a/1", bed.editing("a/2", func(c *cluster.Contact) { c.API = shut.Addr().String() }))
+	bed.start("a/2")
+	bed.start("a/3", bed.editing("a/2", func(c *cluster.Contact) { c.API = api.Addr().String() }))
+	require.Eventually(t, func() bool {
+		conn, err := from.DialAPI(t.Context(), "tcp", shut.Addr().String())
+		return err == nil && conn.Close() == nil
+	}, patience, 20*time.Millisecond)
+}
+
+func TestCancelledDialsChangeNoWay(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a")
+	from, to := bed.start("a/1"), bed.start("a/2")
+	bed.start("a/3")
+	repeat(from, to, Bulk, "the direct way works")
+	direct := from.wayTo("a/2")
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Never(t, func() bool {
+		_, err := from.Dial(cancelled, "a/2", "any")
+		return err == nil || direct.ctx.Err() != nil
+	}, 2*detour.FoundWithin, 100*time.Millisecond)
+}
+
+func TestADetourEndsOnceWhenItsThirdNodeLeavesTheRoster(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a")
+	from, to := bed.start("a/1", bed.cutFrom("a/2")), bed.start("a/2")
+	bed.start("a/3")
+	repeat(from, to, Datagram, "through a/3")
+	hole, _ := from.config.Roster.Contact("a/2")
+	from.config.Roster.Set(cluster.Membership{Contacts: []cluster.Contact{from.contact, hole}, Removed: []cluster.Contact{bed.nodes["a/3"].contact}})
+	direct := from.wayTo("a/2")
+	require.Nil(t, direct.via)
+	require.Same(t, direct, from.wayTo("a/2"))
+	require.Empty(t, from.Detoured(0))
+}
+
 func TestAThirdNodeConnectsOnlyToTheRostersPorts(t *testing.T) {
 	bed := newTestbed(t, "a")
 	api, err := net.Listen("tcp", ownHost()+":0")
@@ -81,10 +172,10 @@ func TestAThirdNodeConnectsOnlyToTheRostersPorts(t *testing.T) {
 	leg := newLeg(third)
 	defer leg.end()
 
-	_, err = from.reachBy(t.Context(), &peer{Contact: cluster.Contact{DatagramKey: [32]byte{1}}}, leg, apiPort, streamRedial)
+	_, err = from.reachBy(t.Context(), &peer{Contact: cluster.Contact{DatagramKey: [32]byte{1}}}, leg, detour.APIPort, streamRedial)
 	require.ErrorContains(t, err, "a/3 did not pass the connection on")
 
-	near, err := from.reachBy(t.Context(), &peer{Contact: bed.nodes["a/2"].contact}, leg, apiPort, streamRedial)
+	near, err := from.reachBy(t.Context(), &peer{Contact: bed.nodes["a/2"].contact}, leg, detour.APIPort, streamRedial)
 	require.NoError(t, err)
 	far, err := api.Accept()
 	require.NoError(t, err)
