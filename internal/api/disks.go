@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -84,7 +85,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn net.
 		return err
 	}
 	_, seen, _ := seenDesktop(q)
-	if v.Discontinued(seen) { // its client may have cached writes that a recovery has undone
+	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored or recovered since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	s.Log.Info("an operator opened a disk", "operator", callerOf(ctx).Name, "desktop", name)

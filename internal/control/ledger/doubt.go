@@ -1,5 +1,7 @@
 package ledger
 
+import "time"
+
 // Certainty says how sure a failover is to have found every acknowledged write.
 type Certainty uint8
 
@@ -24,4 +26,9 @@ func (t *txn) noteCertainty(d *Desktop, c Certainty) {
 		d.Doubted = t.now
 		t.note(Event{Action: "disk.doubted", Subject: d.Name, Detail: "two of its replicas were damaged, lost, restored or restarted at once, so it may lack acknowledged writes"})
 	}
+}
+
+// DoubtedSince reports whether the desktop has booted from a disk that may lack writes since it was seen. A date that has yet to come counts for nothing.
+func (d *Desktop) DoubtedSince(seen *Seen, now time.Time) bool {
+	return seen != nil && !seen.At.IsZero() && d.Doubted.After(seen.At) && d.Doubted.Before(now.Add(dateSlack))
 }
