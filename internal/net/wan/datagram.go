@@ -140,6 +140,7 @@ func (t *Transport) receivePacket(r *reassembler, source udp.Path, packet []byte
 	case kindShard:
 		message, done, err := r.add(h, body, &from.replays, now)
 		if done {
+			t.noteWAN(from)
 			from.way.tell((*detour.Finder).Heard)
 			t.config.Receive(from.Node, message)
 		}

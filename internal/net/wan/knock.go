@@ -79,6 +79,9 @@ func (t *Transport) answerKnock(p *peer, at udp.Path, body []byte, now time.Time
 	}
 	answer := p.sealer.seal(kindAnswer, p.sealer.nextMessage(), 0, body[:len(runID{})], binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
 	if third, _ := t.thirdOf(runID(body)); third.Node != "" {
+		if p.Node.Site() != third.Node.Site() { // what is heard from other sites may then come only through a neighbour
+			t.wanNoted.Store(0)
+		}
 		p.way.tell((*detour.Finder).Sought)
 		via, err := t.peer(third.Node)
 		if err == nil {

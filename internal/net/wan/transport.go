@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,8 @@ type Transport struct {
 	silence   time.Duration        // see maxSilence
 	stall     time.Duration        // see stallAfter
 	began     time.Time
+	wanNoted  atomic.Int64 // a clock.Time; see SoundWAN
+	sounded   atomic.Int64 // likewise
 	warnings  rate.Sometimes
 
 	ctx     context.Context // ends when Run stops

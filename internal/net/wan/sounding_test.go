@@ -1,0 +1,46 @@
+package wan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
+)
+
+func TestANodeThatSendsNothingFindsThatItHasLostItsWAN(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a", "b")
+	far := []cluster.Node{"b/1", "b/2", "b/3"}
+	for _, node := range append(far, "a/2") {
+		bed.start(node)
+	}
+	idle := bed.start("a/1", bed.cutFrom(far[0]), bed.cutFrom(far[1]), bed.cutFrom(far[2]))
+	require.Eventually(t, func() bool {
+		idle.SoundWAN()
+		return len(idle.Detoured(0)) > 0
+	}, patience, 20*time.Millisecond)
+}
+
+func TestANodeThatSendsNothingFindsThatItHasLostOnlyItsWayOut(t *testing.T) {
+	t.Parallel()
+	bed := newTestbed(t, "a", "b")
+	for _, node := range []cluster.Node{"a/2", "b/2", "b/3"} {
+		bed.start(node)
+	}
+	idle := bed.start("a/1", bed.cutFrom("b/1"), bed.cutFrom("b/2"), bed.cutFrom("b/3"))
+	gossip := bed.start("b/1")
+	p, err := gossip.peer("a/1")
+	require.NoError(t, err)
+	p.way.finder.Heard(gossip.now().Add(time.Hour)) // so that, like gossip, its datagrams bring no knock
+	repeat(gossip, idle, Datagram, "gossip")
+	openbug.Shows(t, "idle-wan-cut-no-alarm", func(t openbug.T) {
+		require.Eventually(t, func() bool {
+			gossip.Send("a/1", Datagram, []byte("gossip"))
+			idle.SoundWAN()
+			return len(idle.Detoured(0)) > 0
+		}, quietWAN+2*time.Second, 200*time.Millisecond)
+	})
+}
