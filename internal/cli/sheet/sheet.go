@@ -58,7 +58,8 @@ func Read(r io.Reader, o Options) ([]Row, error) {
 		return nil, err
 	}
 	for _, title := range t.titles {
-		if !slices.ContainsFunc(o.Required, func(c Column) bool { return new(Row).set(c, title.cell(at[c]), "") != nil }) {
+		fitting := slices.DeleteFunc(slices.Clone(o.Required), func(c Column) bool { return title.cell(at[c]) == "" || new(Row).set(c, title.cell(at[c]), "") != nil })
+		if 2*len(fitting) > len(o.Required) {
 			return nil, Row{Line: title.line}.Errorf("this could be a desktop's row, and the file must begin with a header: move it below line %d, or remove it", t.header.line)
 		}
 	}

@@ -127,6 +127,8 @@ func TestAQuoteSwallowsNoRow(t *testing.T) {
 			require.ErrorContains(t, err, "line 2: ", "%q with %q", rows, separator)
 		}
 	}
+	_, err := Read(strings.NewReader("Team,name,home,work\nSales,ann,a,b\n\",ben,a,b\n\",cat,a,b\n"), desktops)
+	require.ErrorContains(t, err, "line 3: ")
 	require.Len(t, read(t, "name,home,work,Address\nben,a,b,\"1 High St,\nLeeds, Yorkshire, UK\n\"\ncat,a,b,\"\"\"\"\n"), 2)
 }
 
@@ -142,6 +144,8 @@ func TestATitleMayHaveCommas(t *testing.T) {
 	for _, title := range []string{"New starters, 9 January, 2027\n", "Staff list,Printed:,09/01/2027,Page 1\nBy name, home, and work place\n"} {
 		require.Equal(t, read(t, clean), read(t, title+clean))
 	}
-	_, err := Read(strings.NewReader("Staff\ncy,north,south\n"+clean), desktops)
-	require.ErrorContains(t, err, "line 2: ")
+	for _, row := range []string{"cy,north,south", "cy smith,north,south", "cy,north,"} {
+		_, err := Read(strings.NewReader("Staff\n"+row+"\n"+clean), desktops)
+		require.ErrorContains(t, err, "line 2: ", row)
+	}
 }

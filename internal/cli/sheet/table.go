@@ -122,11 +122,11 @@ func nextRecord(reader *csv.Reader) (r record, err error) {
 	return r, nil
 }
 
-// swallowsRows reports whether a quoted cell of several lines ends where another cell would begin, or has a further line that looks like a row.
+// swallowsRows reports whether a quoted cell of several lines begins or ends with the separator, or has a further line that looks like a row.
 // In prose, a space follows each separator.
 func swallowsRows(cell, separator string) bool {
-	lines := strings.Split(cell, "\n")[1:]
-	return len(lines) > 0 && strings.HasSuffix(strings.TrimRight(cell, " "), separator) ||
+	lines, bare := strings.Split(cell, "\n")[1:], strings.Trim(cell, " ")
+	return len(lines) > 0 && strings.Trim(bare, separator) != bare ||
 		slices.ContainsFunc(lines, func(line string) bool {
 			return strings.Count(line, separator)-strings.Count(line+" ", separator+" ") >= 2
 		})
