@@ -61,14 +61,21 @@ const shareWithin = 500 * time.Millisecond
 
 // ShareReadings needs no quorum, and so keeps them in memory.
 func (s *server) ShareReadings(ctx context.Context, q *apiv1.ShareReadingsRequest) (*apiv1.ShareReadingsResponse, error) {
+	operator := callerOf(ctx).Name
 	if len(q.GetReadings()) == 0 {
-		return &apiv1.ShareReadingsResponse{Readings: s.shared.all()}, nil
+		own := map[string]string{}
+		for r, shown := range s.shared.all() {
+			if r.operator == operator {
+				own[r.order] = shown
+			}
+		}
+		return &apiv1.ShareReadingsResponse{Readings: own}, nil
 	}
 	for order, shown := range q.GetReadings() {
 		if shown == "" {
-			s.shared.forget(order)
+			s.shared.forget(reading{operator, order})
 		} else {
-			s.shared.put(order, shown, readFor)
+			s.shared.put(reading{operator, order}, shown, readFor)
 		}
 	}
 	if len(callerOf(ctx).via) == 0 {

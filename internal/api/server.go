@@ -110,7 +110,7 @@ type server struct {
 	holds      holds
 	recovering sync.Mutex // held by the call that is surveying the site
 	readings   memo[reading, recovery.Risks]
-	shared     memo[string, string]      // what commands have shown, by order
+	shared     memo[reading, string]     // what commands have shown
 	accepted   memo[uint64, *acceptance] // by the count in their revisions
 	uploads    []string                  // the names of the imports under way; used on the loop
 }
