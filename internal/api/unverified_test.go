@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/move/send"
 )
 
 func TestAMoveThatStaysUnverifiedIsAnAlarmForADay(t *testing.T) {
@@ -15,4 +16,11 @@ func TestAMoveThatStaysUnverifiedIsAnAlarmForADay(t *testing.T) {
 	require.False(t, longUnverified(d, moved.Add(time.Second)))
 	require.True(t, longUnverified(d, moved.Add(time.Minute)))
 	require.False(t, longUnverified(d, moved.Add(25*time.Hour)))
+}
+
+func TestAMoveIsFullyHashedOnlyOnceItIsVerified(t *testing.T) {
+	for _, verified := range []bool{false, true} {
+		m := view{Desktop: new(ledger.Desktop)}.describeMove(&ledger.Move{Outcome: ledger.Arrived, Verified: verified}, send.Progress{})
+		require.Equal(t, verified, m.GetFullyHashed())
+	}
 }

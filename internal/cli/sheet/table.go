@@ -94,7 +94,7 @@ func findHeader(reader *csv.Reader, required int) (top table, known int) {
 		}
 		if top.header = header; known >= min(required, 2) {
 			return top, known
-		} else if len(filled) > 2 {
+		} else if len(filled) > 1 {
 			top.titles = append(top.titles, header)
 		}
 	}

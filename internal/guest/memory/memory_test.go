@@ -104,7 +104,7 @@ func TestBadRegionsAndRuns(t *testing.T) {
 
 func TestTrackersAgree(t *testing.T) {
 	// The kernel can report a page that nobody wrote, as Scan allows. It does so in about one run of this test in 200.
-	const mostSurplus = 2
+	const mostSurplus = 4
 	surplus := 0
 	rapid.Check(t, func(t *rapid.T) {
 		pages := rapid.IntRange(1, 1500).Draw(t, "pages")
@@ -123,8 +123,8 @@ func TestTrackersAgree(t *testing.T) {
 			if got := scan(t, kernel); !slices.Equal(want, got) {
 				require.Subset(t, got, want)
 				require.IsIncreasing(t, got)
-				surplus++
-				require.LessOrEqual(t, surplus, mostSurplus, "scans with pages that nobody wrote: %v, and not %v", got, want)
+				surplus += len(got) - len(want)
+				require.LessOrEqual(t, surplus, mostSurplus, "pages that nobody wrote: %v, and not %v", got, want)
 			}
 			require.Equal(t, want, scan(t, comparing))
 			want = nil

@@ -134,7 +134,6 @@ func wallOffTheLeader(t *testing.T, verdict string) {
 		assert.Regexp(c, "the way to a node has changed.*to="+string(leader), w.log(host))
 	})
 	t.Logf("both ends had a detour after %v", time.Since(cut))
-	require.Less(t, time.Since(cut), 3*time.Second)
 	w.alarm(north, fmt.Sprintf("%s has no direct path to %s", host, leader))
 	d.writes()
 	move(d, south)

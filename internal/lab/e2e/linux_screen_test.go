@@ -68,7 +68,9 @@ func (v *vnc) frame() ([]byte, error) {
 			X, Y, Width, Height uint16
 			Encoding            int32
 		}
-		if v.receive(&r); v.err != nil || update.Kind != 0 || r.Encoding != 0 {
+		if v.receive(&r); r.Encoding == keyPositions {
+			continue
+		} else if v.err != nil || update.Kind != 0 || r.Encoding != 0 {
 			return nil, fmt.Errorf("message %+v with %+v: %w", update, r, v.err)
 		}
 		for y := range int(r.Height) {
@@ -78,6 +80,9 @@ func (v *vnc) frame() ([]byte, error) {
 	}
 	return screen, v.err
 }
+
+// keyPositions is the pseudo-encoding by which a viewer asks to send those, and the server agrees.
+const keyPositions = -258
 
 func (v *vnc) press(key rune) {
 	const keyEvent = 4

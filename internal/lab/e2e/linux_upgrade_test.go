@@ -26,6 +26,7 @@ func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 	}
 	shell := g.login()
 	viewer := newVNC(g.user.connect(g.name, "--follow=false", "--service", "vnc").open())
+	viewer.send([]byte{2, 0, 0, 1}, int32(keyPositions))
 	install()
 	for _, node := range w.Nodes(south) {
 		w.restart(node)
