@@ -77,6 +77,10 @@ func hookedDisk(t *testing.T, content []byte, hook memfs.Hook) *Disk {
 
 // sizedDisk is hookedDisk for an image that has zeros after its content.
 func sizedDisk(t *testing.T, size int64, content []byte, hook memfs.Hook) *Disk {
+	return diskAt(t, newSite(t, hook), size, content)
+}
+
+func diskAt(t *testing.T, handles map[cluster.Node]*site.Handle, size int64, content []byte) *Disk {
 	library, err := image.OpenLibrary(t.TempDir())
 	require.NoError(t, err)
 	importer, err := library.Import(size, nil)
@@ -87,7 +91,6 @@ func sizedDisk(t *testing.T, size int64, content []byte, hook memfs.Hook) *Disk 
 	img, err := library.Open(layers)
 	require.NoError(t, err)
 
-	handles := newSite(t, hook)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	h, create := handles["a/1"], ledger.Create{Name: "d", Spec: ledger.Spec{ID: "1", Layers: layers, DiskBytes: img.Size()}}

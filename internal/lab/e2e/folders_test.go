@@ -142,7 +142,7 @@ func TestOnlyDesktopsFromBeforeARunFolderWasEmptiedRebootWithTheirDaemon(t *test
 	marks, _ := filepath.Glob(filepath.Join(run, "marks", "after*"))
 	require.Len(t, marks, 1, "without its mark, it reboots if a peer has a write that its host had yet to store")
 	w.hit(w.KillDaemon, host)()
-	before.await("boot again", func() bool { return len(before.starts) == 2 })
+	before.await("boot again", func() bool { return len(before.starts) == 2 }) // which is the open bug emptied-run-dir-reboots
 	after.writes()
 	require.Zero(t, after.reboots())
 	after.judge()

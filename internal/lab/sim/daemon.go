@@ -69,7 +69,7 @@ func openDaemon(n *node) (*daemon, error) {
 		Loop: d, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger(), FS: disk, LedgerFS: disk, Dir: dataDir,
 		SpillFS: n.ram, SpillDir: "spills", MarkDir: "marks", SpillLimit: w.spillLimit,
 		Remaining: d.remaining,
-		Intact:    n.witness, Adopted: adopted,
+		Intact:    n.witness, Adopted: adopted, Stragglers: n.stragglers,
 		Send: d.send, Boot: d.boot, Changed: d.changed, Failed: d.failed, Erase: d.erase,
 		PutBack: func() bool { return n.loaded == n.incarnation },
 		Served:  n.hasServed, Admitted: func() { n.witness, n.hasServed = true, true },

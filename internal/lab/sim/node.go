@@ -41,6 +41,7 @@ type node struct {
 	hasServed   bool                // as has one of any
 	daemon      *daemon             // nil while none runs
 	guests      []*process
+	stragglers  int  // guests of other desktops that do not answer its next daemon
 	frozen      bool // with all its processes
 
 	diskFault  memfs.Hook    // may be nil
