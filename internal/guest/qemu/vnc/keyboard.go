@@ -20,6 +20,9 @@ const (
 	modifierBits  = 0b11_1111_1100_1111
 
 	level3Shift, level5Shift, modeSwitch = 0xfe03, 0xfe11, 0xff7e // the names of AltGr
+
+	tabSym, shiftedTabSym = 0xff09, 0xfe20
+	pauseSym, breakSym    = 0xff13, 0xff6b
 )
 
 // Positions are the keys' XT scan codes, with the high bit in place of the prefix E0.
@@ -118,7 +121,7 @@ func (v *viewer) strike(f *feed, sym, position uint32, down bool) (done bool) {
 		}
 	}
 	fresh := down && !slices.Contains(f.held, k)
-	if fresh && (position == 0 || v.Lights == 0) && !v.matchLocks(f, sym, needed) {
+	if fresh && (position == 0 || v.Lights == 0) && !v.matchLocks(f, sym, needed, position == 0) {
 		return false
 	}
 	if fresh && modifier(sym) == 0 && !isAltGr(sym) && !v.relay.cold.takesKey(time.Now()) { // a held key's repeats must not pile up
@@ -148,6 +151,10 @@ func (v *viewer) locate(sym uint32, held level) (keyID, level) {
 	switch c := character(sym); {
 	case isAltGr(sym):
 		return keyID{position: altGr}, held
+	case sym == shiftedTabSym: // QEMU knows these two keys only by their plain names
+		return keyID{sym: tabSym}, held | withShift
+	case sym == breakSym:
+		return keyID{sym: pauseSym}, held
 	case c <= ' ': // which is the same key in every layout
 		return keyID{sym: sym}, held
 	default:

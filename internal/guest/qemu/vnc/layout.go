@@ -5,7 +5,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -86,20 +85,3 @@ func (l Layout) isLetter(c rune) bool {
 }
 
 func hasCase(c rune) bool { return unicode.ToLower(c) != unicode.ToUpper(c) }
-
-// legacySets are the character sets of the keysyms that are older than Unicode's, by their high byte.
-var legacySets = map[uint32]*charmap.Charmap{0: charmap.ISO8859_1, 1: charmap.ISO8859_2, 2: charmap.ISO8859_3, 3: charmap.ISO8859_4, 6: charmap.KOI8U}
-
-// character returns what a keysym types, or zero. A dead key stands for itself.
-func character(sym uint32) rune {
-	const unicodeSyms, euro, numero, firstDead, lastDead = 0x01000000, 0x20ac, 0x6b0, 0xfe50, 0xfe6f
-	switch set := legacySets[sym>>8]; {
-	case sym == numero:
-		return '№'
-	case set != nil:
-		return set.DecodeByte(byte(sym))
-	case sym == euro || firstDead <= sym && sym <= lastDead || sym&0xff000000 == unicodeSyms:
-		return rune(sym &^ unicodeSyms)
-	}
-	return 0
-}

@@ -77,8 +77,12 @@ func implied(sym uint32, at level) (lock lights, on bool) {
 
 // matchLocks is for a viewer that has not been told of the lights, and whose user may have turned a lock in another window.
 // It reports whether the guest's locks suit a keysym at that level, and otherwise turns one or waits to hear of them.
-func (v *viewer) matchLocks(f *feed, sym uint32, at level) bool {
+// located says that the key was found in the layout.
+func (v *viewer) matchLocks(f *feed, sym uint32, at level, located bool) bool {
 	lock, on := implied(sym, at)
+	if c := character(sym); located && at&shortcut == 0 && unicode.IsLower(c) && !v.layout.isLetter(c) {
+		lock, on = capsLock, false // it would be a capital, and Shift cannot make up for that
+	}
 	switch {
 	case lock == 0:
 	case !f.lit && time.Since(f.opened) < coldFor:
