@@ -31,6 +31,12 @@ const (
 
 	// queued is how many packets a Stack holds for the guest. It drops any more.
 	queued = 4096
+
+	// A guest that has restarted itself answers a keep-alive, or a segment that is sent again, with a reset. One of them goes this often.
+	probeEvery = 15 * time.Second
+
+	// Both outlast the five minutes for which a session may be silent.
+	probes, retries = 24, 64
 )
 
 // A Stack is gVisor's, for IPv4, with one interface whose packets its owner carries. It is safe for concurrent use.
@@ -44,7 +50,12 @@ type Stack struct {
 
 // NewStack returns a stack with the address. Each of its TCP connections buffers so many bytes each way, and offers half of that as its window.
 func NewStack(address netip.Addr, bufferSize int) (*Stack, error) {
+	return newStack(address, bufferSize, tcpip.NewStdClock())
+}
+
+func newStack(address netip.Addr, bufferSize int, clock tcpip.Clock) (*Stack, error) {
 	s := &Stack{held: map[stack.TransportEndpointID][]byte{}, Link: channel.New(queued, MTU, ""), Stack: stack.New(stack.Options{
+		Clock:              clock,
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
 	})}
@@ -57,6 +68,8 @@ func NewStack(address netip.Addr, bufferSize int) (*Stack, error) {
 		s.AddProtocolAddress(NIC, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: Address(address).WithPrefix()}, stack.AddressProperties{}),
 		option(new(tcpip.TCPSACKEnabled(true))),
 		option(new(tcpip.TCPRecovery(0))), // RACK would take each pause of the guest for a loss
+		option(new(tcpip.TCPMaxRTOOption(probeEvery))),
+		option(new(tcpip.TCPMaxRetriesOption(retries))),
 		option(&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: bufferSize, Max: bufferSize}),
 		option(&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: bufferSize, Max: bufferSize}),
 	} {
@@ -110,10 +123,8 @@ func (s *Stack) Dial(ctx context.Context, port uint16) (*Conn, error) {
 	if err != nil {
 		return nil, errors.New(err.String())
 	}
-	// A guest that has restarted itself answers a probe with a reset. The probes outlast the five minutes for which a session may be silent.
-	const probeAfter, probeEvery, probes = 15 * time.Second, 15 * time.Second, 24
 	endpoint.SocketOptions().SetKeepAlive(true)
-	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(probeAfter))) // which every TCP endpoint takes
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(probeEvery))) // which every TCP endpoint takes
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(probeEvery)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, probes)
 	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
