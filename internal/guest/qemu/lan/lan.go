@@ -36,7 +36,8 @@ type State struct {
 	clients [maxClients]client
 	joined  uint64 // clients, ever
 	table   flowTable
-	_       [3*page.Size - maxClients*clientSize - 8 - flowTableSize]byte
+	mac     [header.EthernetAddressSize]byte // from which the guest last spoke; zero until it has
+	_       [3*page.Size - maxClients*clientSize - 8 - flowTableSize - header.EthernetAddressSize]byte
 
 	queues [maxClients][queueSize]byte
 
@@ -46,7 +47,7 @@ type State struct {
 // Config describes a LAN.
 type Config struct {
 	State    *State
-	MAC      net.HardwareAddr // the guest's
+	MAC      net.HardwareAddr // the card's own, which the guest may change
 	Hostname string
 	Search   []string // domains, for short names
 	Guest    string   // the ID by which its daemon knows it
@@ -127,23 +128,45 @@ func (l *LAN) switchFrame(frame []byte) {
 	if len(frame) < header.EthernetMinimumSize {
 		return
 	}
+	from := header.Ethernet(frame).SourceAddress()
 	switch payload := frame[header.EthernetMinimumSize:]; header.Ethernet(frame).Type() {
 	case header.ARPProtocolNumber:
+		if message := header.ARP(payload); message.IsValid() && [4]byte(message.ProtocolAddressSender()) == guestnet.Guest.As4() {
+			l.learn(from)
+		}
 		l.post(header.ARPProtocolNumber, answerARP(payload))
 	case header.IPv4ProtocolNumber:
 		if ip := header.IPv4(payload); ip.IsValid(len(ip)) && ip.TotalLength() <= guestnet.MTU {
-			l.route(ip[:ip.TotalLength()]) // without the frame's padding
+			l.route(from, ip[:ip.TotalLength()]) // without the frame's padding
 		}
 	}
 }
 
-func (l *LAN) route(ip header.IPv4) {
+func (l *LAN) route(from tcpip.LinkAddress, ip header.IPv4) {
 	if request, ok := dhcpRequest(ip); ok {
+		l.learn(from)
 		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname, l.cfg.Search))
-	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest && !l.enqueue(ip) {
-		l.track(ip)
-		l.router.put(ip)
+	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest {
+		if l.learn(from); !l.enqueue(ip) {
+			l.track(ip)
+			l.router.put(ip)
+		}
 	}
+}
+
+func (l *LAN) learn(mac tcpip.LinkAddress) { copy(l.cfg.State.mac[:], mac) }
+
+// recipient returns where a frame goes. A question for the guest's address goes to all, since it may have changed that in silence.
+func (l *LAN) recipient(protocol tcpip.NetworkProtocolNumber, payload []byte) tcpip.LinkAddress {
+	switch isARP := protocol == header.ARPProtocolNumber; {
+	case isARP && header.ARP(payload).Op() == header.ARPRequest:
+		return header.EthernetBroadcastAddress
+	case isARP:
+		return tcpip.LinkAddress(header.ARP(payload).HardwareAddressTarget())
+	case l.cfg.State.mac == [header.EthernetAddressSize]byte{}:
+		return tcpip.LinkAddress(l.cfg.MAC)
+	}
+	return tcpip.LinkAddress(l.cfg.State.mac[:])
 }
 
 // post queues a frame for the guest, unless its payload is nil.
@@ -156,7 +179,7 @@ func (l *LAN) post(protocol tcpip.NetworkProtocolNumber, payload []byte) {
 // wrap returns a frame, which is good until the next call.
 func (l *LAN) wrap(protocol tcpip.NetworkProtocolNumber, payload []byte) []byte {
 	l.frame = append(append(l.frame[:0], make([]byte, header.EthernetMinimumSize)...), payload...)
-	header.Ethernet(l.frame).Encode(&header.EthernetFields{SrcAddr: routerMAC, DstAddr: tcpip.LinkAddress(l.cfg.MAC), Type: protocol})
+	header.Ethernet(l.frame).Encode(&header.EthernetFields{SrcAddr: routerMAC, DstAddr: l.recipient(protocol, payload), Type: protocol})
 	return l.frame
 }
 
