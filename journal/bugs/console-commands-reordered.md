@@ -6,8 +6,8 @@
 
 **Cause.** Each connection had a goroutine that waited for its own dial. The answers came together, and the goroutines raced.
 
-**Fix.** Connections to a service take turns in the order of accepting. One whose client has ended its data keeps the turn until the desktop has acknowledged that, or for 2 s.
+**Fix.** Connections to a service take turns in the order of accepting. One whose client has ended its data keeps the turn until the session has that, or for 2 s.
 
-**Cost.** A round trip for each closed connection that waits.
+**Cost.** See [turns-fill-desktops-connections](turns-fill-desktops-connections.md), which a first form of this fix caused.
 
 **Test.** `TestClosedClientsInputKeepsItsOrderWhicheverDialIsAnsweredFirst`.

@@ -17,7 +17,7 @@ func stopped(t *testing.T, listener net.Listener, grace time.Duration, dial dial
 	t.Cleanup(release)
 	end.begin()
 	served := make(chan error, 1)
-	go func() { served <- new(Session).serve(end, listener, dial) }()
+	go func() { served <- new(Session).serve(end, listener, turn{bounded: true}, dial) }()
 	return served
 }
 

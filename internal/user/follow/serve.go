@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ var errAbandoned = errors.New("its client has gone, and the desktop has not answ
 func (s *Session) Serve(ctx context.Context, listener net.Listener, service string) error {
 	end, release := newEnding(ctx, s.Done(), deliverWithin)
 	defer release()
-	err := s.serve(end, listener, func(ctx context.Context, local armed) (net.Conn, error) {
+	first := turn{bounded: service != webService && !strings.HasPrefix(service, portPrefix)}
+	err := s.serve(end, listener, first, func(ctx context.Context, local armed) (net.Conn, error) {
 		if service == webService {
 			return s.dialForBrowser(ctx, local)
 		}
@@ -35,7 +37,7 @@ func (s *Session) Serve(ctx context.Context, listener net.Listener, service stri
 // A dialer connects to the desktop for a local client.
 type dialer func(context.Context, armed) (net.Conn, error)
 
-func (s *Session) serve(end ending, listener net.Listener, dial dialer) error {
+func (s *Session) serve(end ending, listener net.Listener, first turn, dial dialer) error {
 	var joined sync.WaitGroup
 	var undelivered atomic.Bool
 	joined.Go(func() {
@@ -43,7 +45,7 @@ func (s *Session) serve(end ending, listener net.Listener, dial dialer) error {
 			undelivered.Store(true)
 		}
 	})
-	for place := (turn{}).next(); ; place = place.next() {
+	for place := first.next(); ; place = place.next() {
 		local, err := s.accept(end.over, listener)
 		if err != nil {
 			if end.begun.Err() != nil {
@@ -106,7 +108,7 @@ func join(end ending, local armed, dial dialer, place turn) error {
 		}
 	})()
 	wanted, stop := whileWanted(ctx, local, wakeAfter, session.Timeout)
-	remote, err := dial(wanted, local)
+	remote, err := place.dial(wanted, local, dial)
 	if unwanted := stop(); unwanted != nil {
 		if port, ok := remote.(interface{ Reset() }); ok {
 			port.Reset()

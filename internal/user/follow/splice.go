@@ -18,8 +18,8 @@ const lastWordsWithin = 10 * time.Second
 const lookEvery = 5 * time.Second
 
 // splice is join once the desktop has answered. Either side sees the end of its data only if the other has ended that.
-// Any other end is a reset, where the side has one. It calls delivered once no more input will be sent.
-func splice(end ending, local armed, remote net.Conn, delivered func()) (err error) {
+// Any other end is a reset, where the side has one. It calls queued once no more input will be written.
+func splice(end ending, local armed, remote net.Conn, queued func()) (err error) {
 	defer remote.Close()
 	port, isPort := remote.(interface{ Reset() })
 	abort := func() {
@@ -35,8 +35,7 @@ func splice(end ending, local armed, remote net.Conn, delivered func()) (err err
 	var cutShort bool
 	answered, answer := context.WithCancel(end.begun) // or no longer waited for
 	sending.Go(func() {
-		unsent = deliver(end.begun, remote, local)
-		delivered()
+		unsent = deliver(end.begun, remote, local, queued)
 		cutShort = end.over.Err() != nil
 		switch {
 		case unsent == nil:
@@ -87,10 +86,12 @@ func ofDesktop(err error) error {
 }
 
 // deliver returns nil once the desktop has the client's input: all of it, or all that it had sent by the end of ctx.
-func deliver(ctx context.Context, remote net.Conn, local armed) error {
-	if err := relayInput(ctx, remote, local); err == nil {
+func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) error {
+	err := relayInput(ctx, remote, local)
+	if err == nil {
 		closeWrite(remote)
-	} else if !errors.Is(err, errDrained) {
+	}
+	if queued(); err != nil && !errors.Is(err, errDrained) {
 		return err
 	}
 	if buffered, ok := remote.(interface{ Flush() error }); ok {

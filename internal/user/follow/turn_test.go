@@ -3,12 +3,15 @@ package follow
 import (
 	"context"
 	"net"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/net/hangup"
+	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
 
 type counted struct {
@@ -29,11 +32,7 @@ func TestClosedClientsInputKeepsItsOrderWhicheverDialIsAnsweredFirst(t *testing.
 		answered[i] = make(chan struct{})
 	}
 	for i := 1; i <= clients; i++ { // each is known by how much it sends
-		client, err := net.Dial("unix", listener.Addr().String())
-		require.NoError(t, err)
-		_, err = client.Write(make([]byte, i))
-		require.NoError(t, err)
-		require.NoError(t, client.Close())
+		sendAndClose(t, listener, i)
 	}
 	close(answered[clients+1])
 	require.NoError(t, <-stopped(t, listener, time.Hour, func(_ context.Context, local armed) (net.Conn, error) {
@@ -46,4 +45,62 @@ func TestClosedClientsInputKeepsItsOrderWhicheverDialIsAnsweredFirst(t *testing.
 	for i := 1; i <= clients; i++ {
 		require.Equal(t, i, <-sizes)
 	}
+}
+
+type flushing struct {
+	counted
+	flush func() error
+}
+
+func (f flushing) Flush() error { return f.flush() }
+
+func TestATurnPassesWithoutWaitingForTheDesktop(t *testing.T) {
+	listener, _ := listenAndDial(t)
+	sendAndClose(t, listener, 1)
+	idle, err := listener.Accept() // that of listenAndDial
+	require.NoError(t, err)
+	defer idle.Close()
+	local, err := listener.Accept()
+	require.NoError(t, err)
+	defer local.Close()
+
+	var passed bool
+	sizes := make(chan int, 1)
+	pipe, _ := net.Pipe()
+	remote := flushing{counted{closesAsASocket{pipe}, sizes}, func() error {
+		require.True(t, passed)
+		return nil
+	}}
+	require.NoError(t, deliver(t.Context(), remote, arm(local), func() { passed = len(sizes) == 1 }))
+	require.True(t, passed)
+}
+
+func TestConnectionsThatWaitForTheirTurnDoNotFillTheDesktop(t *testing.T) {
+	const clients = 3 * maxWaiting
+	listener, _ := listenAndDial(t)
+	for i := 1; i <= clients; i++ {
+		sendAndClose(t, listener, i)
+	}
+	var dialed atomic.Int64
+	sizes := make(chan int, clients)
+	require.NoError(t, <-stopped(t, listener, time.Hour, func(_ context.Context, local armed) (net.Conn, error) {
+		i := hangup.Unread(local.socket())
+		if i > 0 && int(dialed.Add(1))-len(sizes) > maxWaiting {
+			return nil, session.ErrFull
+		}
+		for i == 1 && hangup.Queued(listener) {
+			runtime.Gosched()
+		}
+		remote, _ := net.Pipe()
+		return counted{closesAsASocket{remote}, sizes}, nil
+	}))
+	require.Len(t, sizes, clients)
+}
+
+func sendAndClose(t *testing.T, listener net.Listener, size int) {
+	client, err := net.Dial("unix", listener.Addr().String())
+	require.NoError(t, err)
+	_, err = client.Write(make([]byte, size))
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
 }
