@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -36,15 +38,18 @@ type loopback struct {
 
 	ignored uint32 // SYNs, as of the last search for callers
 	waiting []caller
+	dialed  map[netip.AddrPort]bool // those whose outcome is yet to be taken
+	results chan outcome
+}
+
+type outcome struct {
+	caller
+	conn net.Conn
+	err  error
 }
 
 func listenOnLoopback(ctx context.Context, address string, refused func(error)) (net.Listener, error) {
-	deaf := net.ListenConfig{Control: func(network, _ string, socket syscall.RawConn) error {
-		if network == "tcp6" {
-			return setOption(socket, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, highestTTL)
-		}
-		return setOption(socket, unix.IPPROTO_IP, unix.IP_MINTTL, highestTTL)
-	}}
+	deaf := net.ListenConfig{Control: setHighest(unix.IP_MINTTL, unix.IPV6_MINHOPCOUNT)}
 	deaf.SetMultipathTCP(false)
 	listener, err := deaf.Listen(ctx, "tcp", address)
 	if err != nil {
@@ -52,12 +57,37 @@ func listenOnLoopback(ctx context.Context, address string, refused func(error)) 
 	}
 	raw, err := listener.(*net.TCPListener).SyscallConn()
 	if err == nil {
-		err = sharePort("", "", raw) // only now, so that a second command finds the port in use
+		err = errors.Join(plug(ctx, listener.Addr(), raw), sharePort("", "", raw)) // shared only now, so that a second command finds the port in use
 	}
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	return &loopback{Listener: listener, raw: raw, refused: refused}, nil
+	return &loopback{Listener: listener, raw: raw, refused: refused, dialed: map[netip.AddrPort]bool{}, results: make(chan outcome)}, nil
+}
+
+func setHighest(option4, option6 int) func(string, string, syscall.RawConn) error {
+	return func(network, _ string, socket syscall.RawConn) error {
+		if network == "tcp6" {
+			return setOption(socket, unix.IPPROTO_IPV6, option6, highestTTL)
+		}
+		return setOption(socket, unix.IPPROTO_IP, option4, highestTTL)
+	}
+}
+
+// plug fills a listener's queue with a dead connection, so that even a SYN of the highest TTL is ignored.
+func plug(ctx context.Context, address net.Addr, listener syscall.RawConn) error {
+	dialer := net.Dialer{Control: setHighest(unix.IP_TTL, unix.IPV6_UNICAST_HOPS), Timeout: answerWithin}
+	if conn, err := dialer.DialContext(ctx, "tcp", address.String()); err == nil { // or a firewall lets no such SYN through
+		reset(conn)
+	}
+	var failure error
+	err := listener.Control(func(fd uintptr) { failure = unix.Listen(int(fd), 0) })
+	return cmp.Or(err, os.NewSyscallError("listen", failure))
+}
+
+func reset(conn net.Conn) {
+	_ = conn.(*net.TCPConn).SetLinger(0) // or it has gone
+	conn.Close()
 }
 
 // sharePort lets sockets of one user have the same address.
@@ -72,23 +102,20 @@ func setOption(socket syscall.RawConn, level, name, value int) error {
 }
 
 func (l *loopback) Accept() (net.Conn, error) {
-	dialer := net.Dialer{LocalAddr: l.Addr(), Control: sharePort, Timeout: answerWithin}
 	for {
-		if err := l.awaitCaller(); err != nil {
+		next, err := l.awaitOutcome()
+		if err != nil {
 			return nil, err
 		}
-		next := l.waiting[0]
-		l.waiting = l.waiting[1:]
-		switch conn, err := dialer.Dial("tcp", next.address.String()); {
-		case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET): // it has given up
-		case err != nil:
+		switch delete(l.dialed, next.address); {
+		case errors.Is(next.err, syscall.ECONNREFUSED), errors.Is(next.err, syscall.ECONNRESET), os.IsTimeout(next.err): // it has given up
+		case next.err != nil:
 			l.waiting = nil // they call again, and by then their ports may be others'
-			return nil, err
+			return nil, next.err
 		case isTrusted(next.user):
-			return conn, nil
+			return next.conn, nil
 		default:
-			_ = conn.(*net.TCPConn).SetLinger(0) // or it has gone
-			conn.Close()
+			reset(next.conn)
 			l.refused(fmt.Errorf("refused a connection from user %d of this machine, since %v is open only to you", next.user, l.Addr()))
 		}
 	}
@@ -98,19 +125,52 @@ func isTrusted(user uint32) bool {
 	return user == 0 || int(user) == os.Geteuid() || fmt.Sprint(user) == os.Getenv("SUDO_UID")
 }
 
-// awaitCaller polls, since nothing wakes a process for a packet that was ignored.
-func (l *loopback) awaitCaller() error {
-	for pause := soonest; len(l.waiting) == 0; pause = min(2*pause, latest) {
-		ignored, err := l.countIgnored()
-		if err != nil {
-			return err
-		} else if ignored == l.ignored {
-			time.Sleep(pause)
-		} else if l.waiting, err = callersOf(l.Addr().(*net.TCPAddr).AddrPort()); err != nil {
-			return fmt.Errorf("ask the kernel who is connecting: %w", err)
+// awaitOutcome polls, since nothing wakes a process for a packet that was ignored.
+// No dial holds up the next for long: a firewall may drop the reset which tells that a caller has gone.
+func (l *loopback) awaitOutcome() (outcome, error) {
+	for pause := soonest; ; pause = min(2*pause, latest) {
+		if err := l.findCallers(); errors.Is(err, net.ErrClosed) && len(l.dialed) > 0 { // whose client may have written already
+			return <-l.results, nil
+		} else if err != nil {
+			return outcome{}, err
 		}
-		l.ignored = ignored
+		if len(l.waiting) > 0 {
+			l.dial(l.waiting[0])
+			l.waiting = l.waiting[1:]
+		}
+		select {
+		case next := <-l.results:
+			return next, nil
+		case <-time.After(pause):
+		}
 	}
+}
+
+func (l *loopback) dial(c caller) {
+	if l.dialed[c.address] {
+		return
+	}
+	l.dialed[c.address] = true
+	go func() {
+		dialer := net.Dialer{LocalAddr: l.Addr(), Control: sharePort, Timeout: answerWithin}
+		conn, err := dialer.Dial("tcp", c.address.String())
+		l.results <- outcome{c, conn, err}
+	}()
+}
+
+func (l *loopback) findCallers() error {
+	if len(l.waiting) > 0 {
+		return nil
+	}
+	ignored, err := l.countIgnored()
+	if err != nil || ignored == l.ignored {
+		return err
+	}
+	if l.waiting, err = callersOf(l.Addr().(*net.TCPAddr).AddrPort()); err != nil {
+		return fmt.Errorf("ask the kernel who is connecting: %w", err)
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(c caller) bool { return l.dialed[c.address] })
+	l.ignored = ignored
 	return nil
 }
 

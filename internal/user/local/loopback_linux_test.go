@@ -5,14 +5,18 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // say is a script that connects, writes and closes.
-func say(address net.Addr, words string) error {
-	conn, err := net.Dial("tcp", address.String())
+func say(address net.Addr, words string) error { return sayThrough(new(net.Dialer), address, words) }
+
+func sayThrough(dialer *net.Dialer, address net.Addr, words string) error {
+	conn, err := dialer.Dial("tcp", address.String())
 	if err != nil {
 		return err
 	}
@@ -47,5 +51,36 @@ func TestALoopbackPortTakesAllThatItsUsersScriptsWrite(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 	require.NoError(t, listener.Close())
 	_, err = listener.Accept()
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+// listenBriefly returns a port that closes if a test waits for it in vain.
+func listenBriefly(t *testing.T) *loopback {
+	listener, err := listenOnLoopback(t.Context(), "127.0.0.1:0", func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	limit := time.AfterFunc(20*time.Second, func() { listener.Close() })
+	t.Cleanup(func() { limit.Stop(); listener.Close() })
+	return listener.(*loopback)
+}
+
+func TestALoopbackPortHearsAClientOfTheHighestTTL(t *testing.T) {
+	listener := listenBriefly(t)
+	var saying errgroup.Group
+	saying.Go(func() error {
+		return sayThrough(&net.Dialer{Control: setHighest(unix.IP_TTL, unix.IPV6_UNICAST_HOPS)}, listener.Addr(), "mine")
+	})
+	require.Equal(t, "mine", hear(t, listener))
+	require.NoError(t, saying.Wait())
+}
+
+func TestACallerThatHasGoneInSilenceHoldsUpNoOther(t *testing.T) {
+	listener, silent := listenBriefly(t), listenBriefly(t)
+	listener.waiting = []caller{{address: silent.Addr().(*net.TCPAddr).AddrPort()}}
+	var saying errgroup.Group
+	saying.Go(func() error { return say(listener.Addr(), "mine") })
+	require.Equal(t, "mine", hear(t, listener))
+	require.NoError(t, saying.Wait())
+	require.NoError(t, listener.Close())
+	_, err := listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
 }
