@@ -132,3 +132,17 @@ func TestConnectTellsOfASilenceBeforeTheAPIHasFailed(t *testing.T) {
 	offline.Store(true)
 	require.ErrorContains(t, <-told, "yet to say why")
 }
+
+func TestASessionThatBeganOnAStoppedDesktopReachesNoNamesake(t *testing.T) {
+	w := onLoopback(t)
+	w.give("ann", "desk", north)
+	w.must("desktop", "stop", "desk")
+	session, err := follow.Open(w.soon(), follow.Config{Desktop: "desk", Settings: w.admin, Stay: true, Interval: time.Hour})
+	require.NoError(t, err)
+	defer session.Close()
+	w.must("desktop", "delete", "desk", "--keep", "0")
+	w.give("bob", "desk", north)
+	_, err = session.Dial(w.soon(), "echo")
+	require.Error(t, err)
+	require.Error(t, session.Err())
+}

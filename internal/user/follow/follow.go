@@ -85,7 +85,9 @@ func Open(ctx context.Context, cfg Config) (_ *Session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.first = found
+	if s.first = found; found.GetDesktop().GetState() != apiv1.DesktopState_DESKTOP_STATE_RUNNING {
+		s.confirmed.Store(-1) // the first boot that is heard may be another's
+	}
 	s.gateway, err = gateway.Open(ctx, gateway.Config{
 		Desktop: cfg.Desktop, API: s.api, Token: cfg.Settings.Token, Dial: cfg.Dial, Fallback: cluster.Site(found.GetDesktop().GetSite()),
 		Trails: cmp.Or(client.CachePath(cfg.Settings.Authority, "sessions"), homelessTrails(cfg.Settings.Authority)),
