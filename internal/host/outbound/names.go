@@ -52,8 +52,8 @@ func (s server) nameServers() ([]netip.AddrPort, error) {
 	return append(sound, failed...), nil
 }
 
-// lookUp returns the first good answer of each server in turn, or else one that declines, or nil.
-func (s server) lookUp(ctx context.Context, over transport, servers []netip.AddrPort, question []byte) (answer []byte) {
+// lookUp returns the first good answer of each server in turn, and whose it is, or else one that declines, or nil.
+func (s server) lookUp(ctx context.Context, over transport, servers []netip.AddrPort, question []byte) (answer []byte, by netip.AddrPort) {
 	type outcome struct {
 		server netip.AddrPort
 		answer []byte
@@ -82,7 +82,7 @@ func (s server) lookUp(ctx context.Context, over transport, servers []netip.Addr
 			i := slices.Index(asked, o.server)
 			if asked = slices.Delete(asked, i, i+1); settles(o.answer) {
 				s.failed.Delete(o.server)
-				return o.answer
+				return o.answer, o.server
 			}
 			if answer == nil {
 				answer = o.answer
@@ -90,7 +90,7 @@ func (s server) lookUp(ctx context.Context, over transport, servers []netip.Addr
 			next = time.After(0)
 		}
 	}
-	return answer
+	return answer, netip.AddrPort{}
 }
 
 // settles reports whether a resolver would take an answer, and not try its next server.
@@ -108,8 +108,13 @@ func (s server) connectToNames(ctx context.Context, udp bool, servers []netip.Ad
 		var questions errgroup.Group
 		questions.SetLimit(maxQuestions)
 		for question := over.read(ours); question != nil; question = over.read(ours) {
+			if !udp && asksForZone(question) {
+				_ = questions.Wait() // as below
+				s.transfer(ctx, servers, question, ours)
+				return
+			}
 			questions.Go(func() error {
-				if answer := s.lookUp(ctx, over, servers, question); answer != nil {
+				if answer, _ := s.lookUp(ctx, over, servers, question); answer != nil {
 					return over.write(ours, answer)
 				} else if !udp { // on which it would wait for ever
 					return theirs.Close()

@@ -1,0 +1,50 @@
+package outbound
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+)
+
+// asksForZone reports whether a question's answer may take many messages.
+func asksForZone(question []byte) bool {
+	const nameAt, ixfr, axfr = 12, 251, 252
+	end := nameAt
+	for end < len(question) && question[end] != 0 {
+		end += 1 + int(question[end])
+	}
+	return end+2 < len(question) && question[end+1] == 0 && (question[end+2] == ixfr || question[end+2] == axfr)
+}
+
+// transfer finds a server that gives a zone, asks it again, and joins the guest's connection to that one until it ends.
+func (s server) transfer(ctx context.Context, servers []netip.AddrPort, question []byte, guest net.Conn) {
+	var tcp transport
+	answer, by := s.lookUp(ctx, tcp, servers, question)
+	if !by.IsValid() {
+		if answer != nil {
+			_ = tcp.write(guest, answer) // or it has gone
+		}
+		return
+	}
+	socket, err := s.connect(ctx, false, by)
+	if err != nil {
+		return
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer guest.Close()
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { abort(socket) })()
+	if tcp.write(socket, question) != nil {
+		return
+	}
+	asking.Go(func() { // the other direction meets any failure too
+		_, _ = io.Copy(socket, guest)
+		if half, ok := socket.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite()
+		}
+	})
+	_, _ = io.Copy(guest, socket) // a zone's last record shows whether it is whole
+}
