@@ -114,3 +114,21 @@ func TestAStopThatResetsAPortAfterItsInputHasArrivedLosesNothing(t *testing.T) {
 		require.NoError(t, <-served)
 	}
 }
+
+func TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed(t *testing.T) {
+	listener, client := listenAndDial(t)
+	require.NoError(t, client.Close())
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	remote, server := net.Pipe()
+	spliced := make(chan error, 1)
+	go func() {
+		spliced <- splice(ending{begun: t.Context(), over: t.Context()}, arm(accepted), guestPort{remote}, func() {})
+	}()
+	for range 1000 {
+		_, err = io.WriteString(server, "done")
+		require.NoError(t, err)
+	}
+	require.NoError(t, server.Close())
+	require.NoError(t, <-spliced)
+}

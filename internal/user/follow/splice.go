@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// lastWordsWithin is how long a local client has to close a connection that the service has closed.
+// lastWordsWithin is how long one side has to close a connection that the other has closed.
 const lastWordsWithin = 10 * time.Second
 
 // lookEvery is how often a local client that has ended its data is looked for.
@@ -55,18 +55,25 @@ func splice(end ending, local armed, remote net.Conn, queued func()) (err error)
 			abort()
 		}
 	})
+	var dropped chan struct{}
 	if err = relay(local, remote); isLocal(err) { // the client has gone, and what it wrote before may still be in its socket
-		var dropping sync.WaitGroup
-		defer dropping.Wait()
-		defer abort()
-		dropping.Go(func() { _, _ = io.Copy(io.Discard, remote) })
+		dropped = make(chan struct{})
+		defer func() { abort(); <-dropped }()
+		go func() { _, _ = io.Copy(io.Discard, remote); close(dropped) }()
 	} else if err != nil {
 		abort()
 	} else if local.complete(); !isPort { // a service cannot close just its own half
 		defer time.AfterFunc(lastWordsWithin, abort).Stop()
 	}
 	answer()
-	if sending.Wait(); end.begun.Err() != nil { // and so the answer was cut off from here
+	if sending.Wait(); dropped != nil && isPort && unsent == nil { // a reset would destroy the input that the guest's server has yet to read
+		select {
+		case <-dropped:
+		case <-end.begun.Done():
+		case <-time.After(lastWordsWithin):
+		}
+	}
+	if end.begun.Err() != nil { // and so the answer was cut off from here
 		err = nil
 	}
 	if cutShort {

@@ -1,0 +1,13 @@
+# A guest's port was reset before its server had read a closed client's input
+
+**Found by** a tester of the fixes to clients.
+
+**How it showed.** A client wrote 20 requests and closed. The guest's server answered each in 0.2 s, and got to three.
+
+**Cause.** The fix of [port-drops-closed-clients-input](port-drops-closed-clients-input.md) reset the connection once the guest's kernel had the input. The server then died at its next answer.
+
+**Fix.** If the client ended its data cleanly, answers are discarded until the server closes, for up to 10 s. A slower server is still reset, as over direct TCP, and so is any when `connect` is stopped.
+
+**Cost.** An endless answer to such a client goes on for 10 s.
+
+**Test.** `TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed`.
