@@ -41,6 +41,7 @@ func (s *server) listAs(ctx context.Context, sites []cluster.Site, q *apiv1.List
 	all.Desktops, all.UnreachableSites = census(sites, q, func(sites []cluster.Site, q *apiv1.ListDesktopsRequest) ([]*apiv1.Desktop, []string) {
 		round := s.listOnce(ctx, sites, q)
 		all.Tokens = tokensOf(nil, slices.Concat(all.GetTokens(), round.GetTokens())...)
+		addTraces(all, round)
 		return round.GetDesktops(), round.GetUnreachableSites()
 	})
 	return all
@@ -54,14 +55,24 @@ func (s *server) listOnce(ctx context.Context, sites []cluster.Site, q *apiv1.Li
 			answer, err = listAt(ctx, s, site, peer.ListDesktops, q)
 		} else if answer.Desktops, err = s.residents(ctx, q); q.GetWithTokens() {
 			answer.Tokens = s.recordedTokens(q.GetUser())
+			s.Site.Do(func() {
+				sites, former := s.Site.Agent.State().TracesOf(q.GetUser())
+				answer.UserSites, answer.FormerUserGeneration = texts(sites), former
+			})
 		}
 		return []*apiv1.ListDesktopsResponse{answer}, err
 	})
 	all := &apiv1.ListDesktopsResponse{UnreachableSites: unreachable}
 	for _, answer := range answers {
 		all.Desktops, all.Tokens = append(all.Desktops, answer.GetDesktops()...), append(all.Tokens, answer.GetTokens()...)
+		addTraces(all, answer)
 	}
 	return all
+}
+
+func addTraces(all, answer *apiv1.ListDesktopsResponse) {
+	all.UserSites = append(all.UserSites, slices.DeleteFunc(answer.GetUserSites(), func(site string) bool { return slices.Contains(all.GetUserSites(), site) })...)
+	all.FormerUserGeneration = max(all.GetFormerUserGeneration(), answer.GetFormerUserGeneration())
 }
 
 // census merges the sites' lists. They answer at different times, so a desktop that moves meanwhile may be in two, where the higher epoch

@@ -18,12 +18,16 @@ type namesakes struct {
 	desktops []*apiv1.Desktop // deleted ones too
 	recorded []*apiv1.Token
 	silent   []string
-	bereaved bool // some site has been lost, and its desktops may yet be recovered
+	bereaved bool   // some site has been lost, and its desktops may yet be recovered
+	unseen   bool   // the user has a desktop at a site that is silent or lost
+	former   uint64 // the latest generation from which a desktop has been taken
 }
 
 func (s *server) namesakes(ctx context.Context, user string) namesakes {
 	found := s.listAs(ctx, s.sites(), &apiv1.ListDesktopsRequest{User: user, WithTokens: true, WithDeleted: true})
-	return namesakes{user, found.GetDesktops(), found.GetTokens(), found.GetUnreachableSites(), len(s.lostSites()) > 0}
+	silent, lost := found.GetUnreachableSites(), texts(s.lostSites())
+	unseen := slices.ContainsFunc(found.GetUserSites(), func(site string) bool { return slices.Contains(silent, site) || slices.Contains(lost, site) })
+	return namesakes{user, found.GetDesktops(), found.GetTokens(), silent, len(lost) > 0, unseen, found.GetFormerUserGeneration()}
 }
 
 // present returns the generation of each desktop that is in use, but for the named one.
@@ -38,8 +42,10 @@ func (n namesakes) present(except string) (generations []uint64) {
 
 // succeeded reports whether the name has gone to someone other than the user of a desktop that has come back.
 func (n namesakes) succeeded(d *ledger.Desktop) bool {
-	others := n.present(d.Name)
-	return len(others) > 0 && !slices.Contains(others, d.Generation)
+	if others := n.present(d.Name); len(others) > 0 {
+		return !slices.Contains(others, d.Generation)
+	}
+	return slices.ContainsFunc(n.desktops, func(deleted *apiv1.Desktop) bool { return deleted.GetUserGeneration() > d.Generation })
 }
 
 // latest returns the last generation that has left a trace.
@@ -65,6 +71,8 @@ func (n namesakes) generationFor(d *ledger.Desktop, same bool, now time.Time) ui
 		return d.Generation
 	case len(present) > 0:
 		return slices.Max(present)
+	case n.unseen && len(n.liveTokens(latest)) > 0:
+		return latest
 	}
 	if was := d.Predecessor; was.User == n.user {
 		if was.Generation == latest && len(n.liveTokens(latest)) > 0 { // a user who was removed has none
@@ -72,10 +80,29 @@ func (n namesakes) generationFor(d *ledger.Desktop, same bool, now time.Time) ui
 		}
 		latest = max(latest, was.Generation)
 	}
+	latest = max(latest, n.former)
 	if len(n.silent) > 0 || n.bereaved { // so there may be later ones
 		return max(latest+1, uint64(now.Unix()))
 	}
 	return latest + 1
+}
+
+// withoutLapsed leaves out the recorded tokens that are older than all which the user's desktops list. They may be a leaver's:
+// a desktop keeps its generation if it is restored for its files, and gets that of all earlier users at a site in protocol version 4.
+func (n namesakes) withoutLapsed() namesakes {
+	if n.unseen || len(n.present("")) == 0 {
+		return n
+	}
+	var listed []*apiv1.Token
+	for _, d := range n.desktops {
+		listed = append(listed, d.GetTokens()...)
+	}
+	n.recorded = slices.DeleteFunc(slices.Clone(n.recorded), func(t *apiv1.Token) bool {
+		return !slices.ContainsFunc(listed, func(other *apiv1.Token) bool {
+			return other.GetId() == t.GetId() || other.GetIssued().AsTime().Before(t.GetIssued().AsTime())
+		})
+	})
+	return n
 }
 
 // liveTokens returns those of one generation, oldest first.

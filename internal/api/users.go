@@ -64,7 +64,11 @@ func (s *server) assignment(ctx context.Context, q *apiv1.AssignDesktopRequest) 
 		return ledger.SetUser{Name: q.GetName()}, namesakes{}, nil
 	}
 	found := s.namesakes(ctx, q.GetUser())
-	c, err := found.give(q.GetName(), found.generationFor(s.Site.Record(q.GetName()), q.GetSameUser(), time.Now()))
+	giver := found
+	if !q.GetSameUser() {
+		giver = found.withoutLapsed()
+	}
+	c, err := giver.give(q.GetName(), found.generationFor(s.Site.Record(q.GetName()), q.GetSameUser(), time.Now()))
 	return c, found, err
 }
 
@@ -75,7 +79,7 @@ func (s *server) assignCreated(ctx context.Context, q *apiv1.AssignDesktopReques
 		return "", err
 	}
 	if len(c.Tokens) == 0 && len(found.liveTokens(found.latest())) > 0 {
-		notice = fmt.Sprintf("user %s had no desktop, so is taken to be new, and that name's tokens do not open this one: see 'driftdesk token issue', or 'driftdesk desktop assign --same-user'", c.User)
+		notice = fmt.Sprintf("user %s has been without a desktop, so is taken to be new, and that name's tokens do not open this one: see 'driftdesk token issue', or 'driftdesk desktop assign --same-user'", c.User)
 	}
 	return notice, s.changeUnlessOvertaken(ctx, q, c)
 }

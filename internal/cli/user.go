@@ -2,13 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
@@ -24,7 +27,7 @@ func newUserRemoveCommand() *cobra.Command {
 		Short: "Shut out a user who has left, so that their name can go to someone else",
 		Long: `Revoke all a user's tokens, and give their desktops to nobody, deleted ones too. The desktops go on running, and keep their disks.
 
-If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command.`,
+If a site does not answer, the command ends with code 4. The tokens end there as soon as it hears, but its desktops keep their user until you repeat the command. So does a lost desktop that may yet be recovered.`,
 		Example: "  driftdesk user remove alice",
 		Args:    takes("USER"),
 	}
@@ -42,7 +45,9 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		var failure error
 		for _, d := range list.GetDesktops() {
 			answer, err := api.AssignDesktop(ctx, &apiv1.AssignDesktopRequest{Name: d.GetName(), Seen: d.GetRevision()})
-			if failure = cmp.Or(failure, err); err == nil {
+			if d.GetDeletion() != nil && connect.CodeOf(err) == connect.CodeNotFound { // as a site in protocol version 4 answers
+				show.Line(cmd.ErrOrStderr(), "deleted desktop %s keeps its user: repeat the command once site %s has been upgraded", d.GetName(), d.GetSite())
+			} else if failure = cmp.Or(failure, err); err == nil {
 				printUser(out, answer.GetDesktop())
 			}
 		}
@@ -53,7 +58,25 @@ If a site does not answer, the command ends with code 4. The tokens end there as
 		if missed := incomplete(slices.Compact(slices.Sorted(slices.Values(silent)))); missed != nil {
 			return fmt.Errorf("there was %w: the tokens end there once any other site gets through, and you must then repeat the command for its desktops", missed)
 		}
+		if err := errIfAnyIsLost(ctx, api, user); err != nil {
+			return err
+		}
 		show.Line(out, "user %s is removed", user)
 		return nil
 	})
+}
+
+// errIfAnyIsLost names the desktops that a recovery would give back to the user.
+func errIfAnyIsLost(ctx context.Context, api *client.Client, user string) error {
+	lost, err := api.ListLostDesktops(ctx, new(apiv1.ListLostDesktopsRequest))
+	var names []string
+	for _, d := range lost.GetDesktops() {
+		if kept := d.GetCheckpoints(); len(kept) > 0 && kept[0].GetUser() == user {
+			names = append(names, d.GetName())
+		}
+	}
+	if len(names) == 0 {
+		return err
+	}
+	return exitError{exitUnreachable, fmt.Errorf("the tokens are revoked, but user %s still has %s at a lost site: repeat the command after 'driftdesk desktop recover'", user, prose.Enumerate(names))}
 }

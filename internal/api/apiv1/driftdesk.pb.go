@@ -8204,9 +8204,13 @@ type ListDesktopsResponse struct {
 	Desktops         []*Desktop             `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// Whether or not a desktop lists them, and without their desktops. ListTokens has both.
-	Tokens        []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tokens []*Token `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// With user and with_tokens: where other sites last heard that the user has a desktop that is not deleted.
+	UserSites []string `protobuf:"bytes,4,rep,name=user_sites,json=userSites,proto3" json:"user_sites,omitempty"`
+	// With user and with_tokens: the latest generation of that name from which a desktop has been taken.
+	FormerUserGeneration uint64 `protobuf:"varint,5,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListDesktopsResponse) Reset() {
@@ -8258,6 +8262,20 @@ func (x *ListDesktopsResponse) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ListDesktopsResponse) GetUserSites() []string {
+	if x != nil {
+		return x.UserSites
+	}
+	return nil
+}
+
+func (x *ListDesktopsResponse) GetFormerUserGeneration() uint64 {
+	if x != nil {
+		return x.FormerUserGeneration
+	}
+	return 0
 }
 
 type GetDesktopRequest struct {
@@ -14809,11 +14827,14 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x12\x19\n" +
 	"\bany_case\x18\r \x01(\bR\aanyCase\x12\x1f\n" +
 	"\vwith_tokens\x18\x0e \x01(\bR\n" +
-	"withTokens\"\xa3\x01\n" +
+	"withTokens\"\xf8\x01\n" +
 	"\x14ListDesktopsResponse\x121\n" +
 	"\bdesktops\x18\x01 \x03(\v2\x15.driftdesk.v1.DesktopR\bdesktops\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12+\n" +
-	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\"J\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x13.driftdesk.v1.TokenR\x06tokens\x12\x1d\n" +
+	"\n" +
+	"user_sites\x18\x04 \x03(\tR\tuserSites\x124\n" +
+	"\x16former_user_generation\x18\x05 \x01(\x04R\x14formerUserGeneration\"J\n" +
 	"\x11GetDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fwith_deleted\x18\x02 \x01(\bR\vwithDeleted\"a\n" +

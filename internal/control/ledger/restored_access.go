@@ -60,7 +60,7 @@ func (t *txn) endTokens(d *Desktop, cause string) {
 	}
 }
 
-// noteUnwitnessed follows a restart of the whole site. If there is no other, nothing remembers what lost entries may have revoked.
+// noteUnwitnessed follows a restart or an upgrade of the whole site. If there is no other, nothing remembers what lost entries may have revoked.
 func (t *txn) noteUnwitnessed() {
 	if t.Revoked.Unwitnessed = nil; t.Version < Version5 || len(t.Directory.Sites) > 1 {
 		return

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
 
 // A user's name goes to someone else once they have left. So a user is a name and a generation, and a desktop is given only
@@ -35,6 +37,25 @@ func (a *Access) Tenant() Tenant {
 		return a.Predecessor
 	}
 	return Tenant{a.User, a.Generation}
+}
+
+// TracesOf returns what a list of a user's desktops here does not show: the other sites at which they were last heard to have one,
+// and the latest generation of the name from which one was taken. Only a desktop's registrars and standbys are kept informed.
+func (s *State) TracesOf(user string) (sites []cluster.Site, former uint64) {
+	if user == "" {
+		return nil, 0
+	}
+	for _, d := range s.Desktops {
+		if d.Predecessor.User == user {
+			former = max(former, d.Predecessor.Generation)
+		}
+		h := &d.HandedOver.Handover
+		theirs := h.User == user && h.ID == d.Spec.ID && d.Presence == Away && d.Trashed < d.Epoch
+		if theirs && !slices.Contains(sites, d.Site) && (len(d.Replicas) > 0 || slices.Contains(s.Registrars(d.Name), s.Site)) {
+			sites = append(sites, d.Site)
+		}
+	}
+	return sites, former
 }
 
 // owned returns some of the desktop's tokens as they are kept apart from it.

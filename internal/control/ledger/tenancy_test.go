@@ -86,6 +86,46 @@ func TestARestoreOfTheOnlySiteEndsItsTokens(t *testing.T) {
 	}
 }
 
+func TestARestoreFromBeforeAnUpgradeEndsTheOnlySitesTokens(t *testing.T) {
+	f := annsFixture(t)
+	f.Version, f.Directory.Sites = Version4, []cluster.Site{f.Site}
+	old := f.issue(0)
+	f.coldStart()
+	require.Equal(t, Version4, f.Version)
+	for _, node := range []cluster.Node{"a/1", "a/2", "a/3"} {
+		unique := f.Index + 1
+		f.commit(batch{By: cluster.Member{Node: node, Incarnation: cluster.Incarnation(unique)}, Daemon: unique, After: f.Nodes[node].Joined, Memory: f.memory, Version: Version5})
+	}
+	require.Equal(t, Version5, f.Version)
+	require.Equal(t, Welcome, f.Desktop("ann").Standing(old), "after an upgrade")
+	_ = f.at(0, Assign{Name: "ann", Copied: true})
+	require.Equal(t, Banned, f.Desktop("ann").Standing(old))
+}
+
+func TestASiteKnowsTheTracesOfAUser(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	f.do(SetUser{Name: "ann", User: "ann", Generation: 7})
+	f.do(SetUser{Name: "ann"})
+	f.Directory.Sites = []cluster.Site{f.Site, "b"}
+	far := &Desktop{Name: "far", Presence: Away, Site: "b"}
+	far.Epoch, far.HandedOver.Handover.User, f.Desktops["far"] = 2, "ann", far
+	sites, former := f.TracesOf("ann")
+	require.Equal(t, []cluster.Site{"b"}, sites)
+	require.EqualValues(t, 7, former)
+	far.Trashed = 2
+	sites, _ = f.TracesOf("ann")
+	require.Empty(t, sites)
+}
+
+func TestARecoveryKnowsTheGenerationOfALaterUser(t *testing.T) {
+	f := annsFixture(t).upgraded()
+	before := Checkpoint{Epoch: 1, Access: f.Desktop("ann").Access}
+	f.do(SetUser{Name: "ann", User: "sam", Generation: 7})
+	access := f.Desktop("ann").RecoveredAccess(before)
+	require.Equal(t, "sam", access.User)
+	openbug.Shows(t, "recovery-undoes-user-remove", func(t openbug.T) { require.EqualValues(t, 7, access.Generation) })
+}
+
 func TestNoDateChoosesBetweenAnAssignmentInAReviewAndALostOne(t *testing.T) {
 	var users []string
 	for _, assigned := range []int64{50, 150} {
