@@ -8,4 +8,4 @@
 
 **Cost.** That of [the probes](rejected-tcp-reboots-desktops.md).
 
-**Tests.** `TestAWayThatTakesOnlyKnocksIsLeftForOneThatTakesConnections`, and `TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound`, which now has a limit of 3 s.
+**Tests.** `TestAWayThatTakesOnlyKnocksIsLeftForOneThatTakesConnections`, and `TestAFirewallThatDropsOnlyTCPBetweenNeighboursIsGoneRound`.
