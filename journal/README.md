@@ -52,6 +52,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [busy-freeze](busy-freeze.md) | Why fast writers would not cut over on a busy machine |
 | [cutover-model](cutover-model.md) | The formal model of the cutover, and three flaws that it found |
 | [pairs](pairs.md) | Keeping the freeze short in a move onto two replicas |
+| [checking-memory](checking-memory.md) | Fingerprints in the pause, and who remembers an unverified move |
 
 ## Ownership and the control plane
 
@@ -90,6 +91,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [screens-and-cores](screens-and-cores.md) | Slowing screens when CPU runs out |
 | [crowd-of-creates](crowd-of-creates.md) | A crowd of creates |
 | [detours](detours.md) | Going round a cut path |
+| [drain-before-reboot](drain-before-reboot.md) | Why a wait that would end in a reboot first asks for a drain |
 
 ## Against losing a good copy
 
@@ -102,6 +104,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [signed-losses](signed-losses.md) | Who may say that a site is lost |
 | [whole-copies](whole-copies.md) | A copy as its blocks, its checkpoint and its layers |
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
+| [layer-copies](layer-copies.md) | Who knows where the layers are |
 
 ## Storage
 
@@ -138,6 +141,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [user-tokens](user-tokens.md) | Tokens that can be revoked without a global quorum |
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
 | [user-records](user-records.md) | A record of each user |
+| [user-generations](user-generations.md) | Telling a leaver from a newcomer of the same name |
 
 ## Operating a cluster
 
@@ -178,6 +182,8 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
+| [open-bugs](open-bugs.md) | The open bugs that have no test yet |
+| [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
 
 ## The lab
 
