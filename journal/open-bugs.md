@@ -19,6 +19,7 @@ Each bug's own file has the details.
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | Nodes that have restarted forget a plan that was read on another machine |
 | [names-differ-in-case](bugs/names-differ-in-case.md) | Images' names can still race |
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused, or if one of its reads is stuck in the kernel |
+| [image-read-blocks-rescue](bugs/image-read-blocks-rescue.md) | A failing host cannot be drained once a read of its desktops' image has failed |
 | [two-hung-disks-shown-running](bugs/two-hung-disks-shown-running.md) | Lists from other nodes stay stale |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A boot that keeps failing for another reason stays on its node, with no alarm |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |

@@ -32,7 +32,7 @@ These are its own figures, and were not taken again.
 Each of these bugs was in 044f7a6 too.
 
 - [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md)
-- [rot-repaired-in-silence](bugs/rot-repaired-in-silence.md)
+- [scrub-said-nothing](bugs/scrub-said-nothing.md)
 - [stalled-host-overstates-freeze](bugs/stalled-host-overstates-freeze.md)
 - [removed-mark-never-returns](bugs/removed-mark-never-returns.md)
 - [ledger-keeps-last-sender](bugs/ledger-keeps-last-sender.md)

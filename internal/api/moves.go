@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,8 +161,9 @@ func (s *server) CancelMove(ctx context.Context, q *apiv1.CancelMoveRequest) (*a
 		if err := errIfAnother(q, v.Desktop); err != nil {
 			return nil, err
 		}
+		m = cmp.Or(v.Move(v.MeantBy(q.GetId())), m)
 		q.Id = m.ID // a request that comes while this call waits is not cancelled
-		if m.Outcome == ledger.Pending {
+		if m.Outcome == ledger.Pending || m.Outcome == ledger.Superseded && m.ID == v.MeantBy("") {
 			end := ledger.EndMove{
 				Name: v.Name, ID: m.ID, Outcome: ledger.Cancelled, Reason: "at the request of " + callerOf(ctx).Name,
 				Report: s.progress(v).Report(),

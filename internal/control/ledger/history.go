@@ -307,6 +307,8 @@ func (c EndMove) apply(t *txn) error {
 		if m := d.Pending(); m != nil && m.ID == c.ID {
 			m.Report = t.kept(c.Report)
 			d.end(t.now, c.Outcome, c.Reason)
+		} else if m := d.deferred(); m != nil && m.ID == c.ID && c.Outcome == Cancelled {
+			m.Outcome, m.Reason = c.Outcome, c.Reason
 		} else if m := d.Move(c.ID); m != nil && c.ID != "" && m.Unmeasured() && c.Report.measured() && t.Guarded() {
 			m.Report = c.Report
 			t.noteMove(d, ActionMeasured, m, m.By, "")

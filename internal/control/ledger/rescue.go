@@ -52,15 +52,38 @@ func (s *State) hindersRescue(d *Desktop, m *Move) bool {
 
 const reasonRescue = "the desktop must first leave a node whose disk is out, and the site then asks for this move again"
 
+// resumedAs begins the ID of a move that is asked for again. The rest is that of the rescue.
+const resumedAs = "after-"
+
+// deferred returns the move that will be asked for again once the latest, a rescue, is over. There may be none.
+func (d *Desktop) deferred() *Move {
+	if n := len(d.Moves); n >= 2 && d.Moves[n-2].Reason == reasonRescue && d.Moves[n-2].Drain == 0 && d.Moves[n-1].Drain > 0 {
+		return &d.Moves[n-2]
+	}
+	return nil
+}
+
+// MeantBy returns the ID under which a move can be cancelled, given its first, or none for the latest that anybody asked for.
+func (d *Desktop) MeantBy(id string) string {
+	if m := d.deferred(); m != nil && id == "" {
+		return m.ID
+	}
+	for i := 2; i < len(d.Moves); i++ {
+		if d.Moves[i-2].ID == id && d.Moves[i].ID == resumedAs+d.Moves[i-1].ID {
+			id = d.Moves[i].ID
+		}
+	}
+	return id
+}
+
 // resumeMove asks again for the move that gave way to a rescue, once that is over.
 func (t *txn) resumeMove(d *Desktop) {
-	n := len(d.Moves)
-	if n < 2 || d.Moves[n-2].Reason != reasonRescue || t.Version < Version5 {
+	if d.deferred() == nil || t.Version < Version5 {
 		return
 	}
-	m, rescue := d.Moves[n-2], d.Moves[n-1]
+	m, rescue := *d.deferred(), d.Moves[len(d.Moves)-1]
 	switch {
-	case m.Drain > 0 || rescue.Drain == 0 || rescue.Outcome == Pending || t.rescuing(d):
+	case rescue.Outcome == Pending || t.rescuing(d):
 		return
 	case d.Deletion != nil:
 		defer d.end(t.now, Cancelled, reasonDeleted)
@@ -69,6 +92,6 @@ func (t *txn) resumeMove(d *Desktop) {
 	case t.LostSites[m.To]:
 		defer d.end(t.now, Failed, t.errIfLost(m.To).Error())
 	}
-	t.begin(d, Move{ID: "after-" + rescue.ID, From: t.Site, To: m.To, ToNode: m.ToNode, By: m.By, ByUser: m.ByUser, Following: m.Following, Requested: t.now})
+	t.begin(d, Move{ID: resumedAs + rescue.ID, From: t.Site, To: m.To, ToNode: m.ToNode, By: m.By, ByUser: m.ByUser, Following: m.Following, Requested: t.now})
 	d.skipIfThere(t.now)
 }

@@ -104,6 +104,31 @@ func TestAMoveThatWaitsGivesWayToARescueAndThenGoesOn(t *testing.T) {
 	})
 }
 
+func TestAMoveThatGaveWayToARescueCanBeCancelled(t *testing.T) {
+	for _, when := range []string{"during", "after"} {
+		t.Run(when, func(t *testing.T) {
+			playOn(t, smallSpills, *plays, func(s stage) {
+				s.command("b", pause(true, wall(s.now), "b"))
+				s.command("a", ledger.RequestMove{Name: s.d.name, ID: "trip", To: "b"})
+				s.hangs()
+				s.until("the move gives way", restWithin, func() bool {
+					return s.record("a/2").Move("trip") != nil && s.record("a/2").Move("trip").Outcome == ledger.Superseded
+				})
+				id := ""
+				if when == "after" {
+					id = "trip"
+					s.isRescued()
+				}
+				s.command("a", ledger.EndMove{Name: s.d.name, ID: s.record("a/2").MeantBy(id), Outcome: ledger.Cancelled})
+				s.command("b", pause(false, wall(s.now), "b"))
+				s.run(2 * soon)
+				s.runsOn("a", soon)
+				s.neverRebooted()
+			})
+		})
+	}
+}
+
 func TestAnAilingNodeThatIsUndrainedKeepsItsDesktopUntilThatWaits(t *testing.T) {
 	play(t, func(s stage) {
 		s.stormy = true
