@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -121,11 +122,13 @@ func TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed(t *testing.T) {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	remote, server := net.Pipe()
-	spliced := make(chan error, 1)
+	spliced, queued := make(chan error, 1), make(chan struct{})
 	go func() {
-		spliced <- splice(ending{begun: t.Context(), over: t.Context()}, arm(accepted), guestPort{remote}, func() {})
+		spliced <- splice(ending{begun: t.Context(), over: t.Context()}, arm(accepted), guestPort{remote}, func() { close(queued) })
 	}()
+	<-queued
 	for range 1000 {
+		runtime.Gosched()
 		_, err = io.WriteString(server, "done")
 		require.NoError(t, err)
 	}
