@@ -6,15 +6,18 @@ import "github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 // has those of its model: no restart would bring one back, and the next move would.
 //
 // The slots cannot be made fixed, since an arriving machine gets its devices through them.
-func (e *emulator) replug() {
+// It reports whether the guest has restarted without its disk.
+func (e *emulator) replug() (stranded bool) {
 	ejected := e.monitor.Last("DEVICE_DELETED").At
 	if ejected.Equal(e.replugged) {
-		return
+		return false
 	}
 	e.replugged = ejected
 	// QEMU refuses each whose slot is taken.
-	_ = e.monitor.Execute("human-monitor-command", qmp.Args{"command-line": "device_add " + e.disk}, nil)
+	var refusal string
+	err := e.monitor.Execute("human-monitor-command", qmp.Args{"command-line": "device_add " + e.disk}, &refusal)
 	for _, device := range e.extras {
 		_ = e.monitor.Execute("device_add", device, nil)
 	}
+	return err == nil && refusal == "" && e.monitor.Last("RESET").At.After(ejected)
 }

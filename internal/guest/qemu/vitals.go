@@ -47,7 +47,9 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 		v.qemu.aside(func() {
 			w.halted.Store(v.qemu.revive())
 			w.noteRestart(v.qemu)
-			v.qemu.replug()
+			if v.qemu.replug() { // the firmware looks for a disk only once
+				_ = v.qemu.monitor.Execute("system_reset", nil, nil) // it fails only as QEMU ends
+			}
 			if w.missed.Store(0); asleep {
 				v.qemu.wake()
 			}
