@@ -23,7 +23,10 @@ Each bug's own file has the details.
 | [two-hung-disks-shown-running](bugs/two-hung-disks-shown-running.md) | Lists from other nodes stay stale |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A boot that keeps failing for another reason stays on its node, with no alarm |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |
-| [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk and restarts within a second does not boot. A tester of the fixes to guests found that |
+| [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A guest that ejects its disk, restarts and is paused, all within a second, does not boot |
+| [port-reset-before-server-reads](bugs/port-reset-before-server-reads.md) | A guest's server loses a closed client's unread input after 10 s, or when `connect` is stopped |
+| [connect-to-stopped-follows-namesake](bugs/connect-to-stopped-follows-namesake.md) | An admin's `connect` can reach the namesake of a running desktop that it has never heard |
+| [bulk-create-gives-desktop-away](bugs/bulk-create-gives-desktop-away.md) | `bulk-create` does not pass on the notice that a user is taken for a newcomer |
 
 ## Not attempted
 

@@ -10,5 +10,6 @@ The trigger is certain. In a plain QEMU, a guest that switched `sched_schedstats
 **Turned down.** Choosing by QEMU's version: I had no later one to try.
 
 **Cost.** Without KVM a guest has one core, however many processors it sees. The small guest's boot took 5.4 s in place of 4.9 to 5.1.
+A busy guest also catches up more slowly after a move: see [the costs](../costs-of-version-5.md).
 
 **Test.** `TestAGuestPatchesCodeThatItsOtherProcessorRuns`.
