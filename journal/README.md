@@ -182,6 +182,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [promise-check-in-version-4](promise-check-in-version-4.md) | What that check found, and which tests have changed |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | Writes and freezes, before and after |
 | [tests-without-their-fixes](tests-without-their-fixes.md) | Undoing each fix, to see that its test fails |
+| [costs-of-version-5](costs-of-version-5.md) | What the fixes since 044f7a6 cost |
 | [open-bugs](open-bugs.md) | The open bugs that have no test yet |
 | [set-aside-work](set-aside-work.md) | Unreleased features in the history, and the fixes that were taken from them |
 
