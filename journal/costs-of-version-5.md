@@ -4,13 +4,43 @@ Each bug's file has its own cost. These are the ones that a user or an operator 
 
 | Fix | Cost |
 |---|---|
-| [The check of memory in the pause](checking-memory.md) | A longer freeze. At 256 MiB on loopback the median rose from 23 to 71 ms, on a busy machine |
+| [The check of memory in the pause](checking-memory.md) | About 40 ms more freeze at 256 MiB |
 | [One thread for an emulated guest](bugs/two-processors-run-stale-code.md) | One core for all its processors, and a slower catching up after a move |
 | [Keys that wait for the guest](bugs/slow-guest-loses-keys.md) | 8 keys a second for 2 s after an emulated guest's move |
 | [Two copies of each layer](layer-copies.md) | An image's first move to a site waits for a copy across the LAN, and is refused without one. A site's drain can wait for a silent site |
 | [Generations of users](user-generations.md) | One more round trip for a create or an assignment |
 | [Private loopback ports](bugs/loopback-open-to-all.md) | Up to 10 ms for a new connection, and none through NAT |
 | [Deletions after a restore](bugs/restored-deletion-runs-out.md) | They wait for an operator |
+
+## The rush hour
+
+`driftdesk lab run scenarios/rush-hour.toml --seed 50101` ran on each side in turn, on a virtual machine of 32 cores that did nothing else. Its host starved the first pair of runs, and the first was ended after 560 s. The latency of a write was not timed.
+
+| Runs 1, 2 and 3 | 044f7a6 | 44d2f795 |
+|---|---|---|
+| Violations | unknown, 0, 0 | **807, 59, 47** |
+| The longest wait for a disk, ms | unknown, 359, 297 | **3,186, 1,466, 1,323** |
+| On time, of 120 | unknown, 119, 119 | 118, 119, 119 |
+| The median freeze, ms | unknown, 70, 62 | 129, 111, 98 |
+| The longest freeze, ms | unknown, 147, 141 | 345, 176, 179 |
+| The regulars' p99, s | unknown, 2.67, 2.66 | 9.09, 2.88, 3.00 |
+| The daemons' CPU, s | unknown, 1,907, 1,710 | 2,465, 1,722, 1,717 |
+
+**The violations are a regression, which is open.** Those that were read are waits for a disk as the desktops first boot, with all nodes on one disk. So I ran the scenario's set-up alone:
+
+| Build | Violations in each run | Seconds |
+|---|---|---|
+| 044f7a6 | 0, 0 | 44, 43 |
+| 3a31ec5a | 10 | 63 |
+| ce84d19c | 0 | 62 |
+| 0039a391, with the released pacing of boots | 47 | 63 |
+| 791d9421 | 9, 12 | 65, 61 |
+| 791d9421, with the released pacing of boots | 40, 39 | 67, 65 |
+
+On a second machine, in turn, 044f7a6 had 10, 0 and 0, and the last row's build had 8, 8 and 15.
+
+My first guess was [the change to boots](bugs/one-writer-starves-boots.md), and undoing that did not help. The set-up is already slower at 3a31ec5a, whose only change to the disk's load is that layers are checked past the page cache.
+So the next thing to try is to make those reads give way to desktops' writes. That is a guess too.
 
 ## A busy virtual machine
 

@@ -2,6 +2,10 @@
 
 The [README](../README.md#known-issues) has those with a test. Most of these are also conditions in [the guarantees](../docs/guarantees.md#not-promised), which does not make them limits.
 
+## A regression
+
+As a crowd of desktops first boots on nodes that share one disk, writes [wait over 500 ms more often](costs-of-version-5.md#the-rush-hour) than at 044f7a6.
+
 ## What a fix has left
 
 Each bug's own file has the details.
@@ -21,6 +25,7 @@ Each bug's own file has the details.
 | [evenly-filled-host-reboots](bugs/evenly-filled-host-reboots.md) | A failing host's desktop still reboots if its site's moves are paused, or if one of its reads is stuck in the kernel |
 | [image-read-blocks-rescue](bugs/image-read-blocks-rescue.md) | A failing host cannot be drained once a read of its desktops' image has failed |
 | [two-processors-run-stale-code](bugs/two-processors-run-stale-code.md) | On few cores, most moves of a busy emulated guest now [add over 500 ms](costs-of-version-5.md#a-busy-virtual-machine) to its user's round trip |
+| [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | A crowd of boots whose own writes outlast one boot's wait is no longer paced by them |
 | [two-hung-disks-shown-running](bugs/two-hung-disks-shown-running.md) | Lists from other nodes stay stale |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A boot that keeps failing for another reason stays on its node, with no alarm |
 | [slow-guest-loses-keys](bugs/slow-guest-loses-keys.md) | A tablet's clicks can be lost if only the guest's processors stall |

@@ -10,4 +10,7 @@
 
 **Cost.** Beside a writer that never stops, boots go on at about five a second, and add to the disk's load.
 
+**What is left.** The same happens to a crowd whose own writes outlast one boot's limit, which 044f7a6 went on pacing. On a virtual clock, more than three such desktops then wrote at once.
+I tried sparing only crowds that a writer had preceded. That depended on which of the two began first, and gave [no fewer waits](../costs-of-version-5.md#the-rush-hour) on real nodes, so it was not kept.
+
 **Test.** `TestOneWritingDesktopDoesNotHoldACrowdOfBootsForMinutes`.
