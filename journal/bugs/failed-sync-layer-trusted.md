@@ -8,7 +8,7 @@
 
 **The fix.**
 
-- Every check of a whole layer reads with `O_DIRECT`, its index too: the survey before a fetch, the check after one, the check at a daemon's start, the scrub and `image verify`. That also covers repairs in place and files that an earlier daemon left.
+- Every check of a whole layer reads with `O_DIRECT`, its index too: the survey before a fetch, the check after one, the check at a daemon's start, the scrub and `image verify`. That also covers repairs in place and files that an earlier daemon left. [A shared folder](shared-layers-read-by-every-node.md) is read so only by the last two.
 - An error of the node's own disk ends the fetch, and drops the part.
 - A copy that was changed in place, or whose folder could not be synced, counts as corrupt until a sync succeeds.
 - A reader that meets damage drops the file from the cache. Otherwise damage in the cache alone would pass every check and never be mended.

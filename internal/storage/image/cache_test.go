@@ -58,3 +58,14 @@ func TestThePageCacheDoesNotVouchForALayer(t *testing.T) {
 		})
 	}
 }
+
+// Many nodes of one machine may share a folder, and would each read all of it from one disk as they start.
+func TestOnlyAScrubReadsASharedLayerPastTheCache(t *testing.T) {
+	shared, lose := onDevice(t)
+	name := importDisk(t, shared, sample(1))[0]
+	lose(LayerPath(shared.dir, name), layer.Offset(300))
+	l := newLibrary(t, shared.dir)
+	require.NoError(t, l.Verify(t.Context(), name))
+	requireCorrupt(t, name, l.Patrol(t.Context(), name, 1<<40))
+	requireCorrupt(t, name, l.Scrub(t.Context(), name))
+}

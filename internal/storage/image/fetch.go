@@ -161,7 +161,7 @@ func (r *repair) survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.wanted, err = indexed.Damaged(ctx, func() bool { return true }); !is[*CorruptError](err) {
+	if r.wanted, err = indexed.Damaged(ctx, layer.OnDisk, func() bool { return true }); !is[*CorruptError](err) {
 		r.indexed = indexed
 	}
 	if err != nil && ctx.Err() == nil && r.indexed != nil {

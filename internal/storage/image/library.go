@@ -161,6 +161,9 @@ func list(dirs []string, suffixes ...string) ([]page.Hash, error) {
 // Verify checks every block of a layer as the disk has it, and returns a *MissingError or a *CorruptError if it
 // is not whole. The verdict is remembered until the file changes or a read finds rot, so
 // concurrent calls share one run.
+//
+// A layer in a shared folder is read through the page cache. No sync of this node's can have failed there,
+// and all the nodes that share it would otherwise read it from one disk at once.
 func (l *Library) Verify(ctx context.Context, name page.Hash) error {
 	return l.verify(ctx, l.handle(name), false)
 }
@@ -196,7 +199,11 @@ func (l *Library) verify(ctx context.Context, h *handle, afresh bool) (err error
 	if file == h.verified {
 		return h.verdict
 	}
-	damaged, err := file.Damaged(ctx, h.awaited)
+	depth := layer.OnDisk
+	if path, _, _ := l.locate(h.name); !afresh && path != LayerPath(l.dir, h.name) {
+		depth = layer.AsCached
+	}
+	damaged, err := file.Damaged(ctx, depth, h.awaited)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (l *Library) Patrol(ctx context.Context, name page.Hash, rate int64) error 
 	if err != nil {
 		return err
 	}
-	stored, err := file.Stored(ctx)
+	stored, err := file.Stored(ctx, layer.OnDisk)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func TestDamagedListsTheBadSlots(t *testing.T) {
 	}
 	opened, err := Open(file.Name(), name)
 	require.NoError(t, err)
-	spans, err := opened.Damaged(t.Context(), func() bool { return false })
+	spans, err := opened.Damaged(t.Context(), OnDisk, func() bool { return false })
 	require.NoError(t, err)
 	require.Equal(t, []Span{{0, 1}, {3, 2}}, spans)
 }
@@ -104,7 +104,7 @@ func FuzzIndex(f *testing.F) {
 				require.Equal(t, e.Hash, page.Sum(got))
 			}
 		}
-		_, err = opened.Damaged(t.Context(), func() bool { return false })
+		_, err = opened.Damaged(t.Context(), OnDisk, func() bool { return false })
 		require.NoError(t, err)
 	})
 }

@@ -33,20 +33,30 @@ type run = [ScanSlots * page.Size]byte
 
 var runs = sync.Pool{New: func() any { return new(run) }}
 
-// Stored is a layer as the disk has it. The page cache is no witness of that: it hides rot, and after a failed
-// sync it goes on showing what will never be written. It is safe for concurrent use.
+// A Depth says how far down a check reads.
+type Depth int
+
+const (
+	// OnDisk reads past the page cache. That hides rot, and after a failed sync it goes on showing what will never be written.
+	OnDisk Depth = unix.O_DIRECT
+
+	// AsCached reads what a desktop would.
+	AsCached Depth = 0
+)
+
+// Stored is a layer that is open to be checked. It is safe for concurrent use.
 type Stored struct {
 	layer  *File
 	direct *os.File
 }
 
-// Stored opens the layer past the page cache. It returns a *CorruptError if the index is wrong there.
-func (f *File) Stored(ctx context.Context) (*Stored, error) {
+// Stored opens the layer at a depth. It returns a *CorruptError if the index is wrong there.
+func (f *File) Stored(ctx context.Context, depth Depth) (*Stored, error) {
 	direct, err := os.Open(fmt.Sprint("/proc/self/fd/", f.file.Fd())) // its name may be another file's by now
 	if err != nil {
 		return nil, err
 	}
-	_, _ = unix.FcntlInt(direct.Fd(), unix.F_SETFL, unix.O_DIRECT) // refused by a file system in memory, which has nothing past its cache
+	_, _ = unix.FcntlInt(direct.Fd(), unix.F_SETFL, int(depth)) // refused by a file system in memory, which has nothing past its cache
 	s := &Stored{f, direct}
 	if err := s.checkIndex(ctx); err != nil {
 		s.Close()
@@ -105,10 +115,10 @@ func (s *Stored) Scan(first int) (spans []Span) {
 	return spans
 }
 
-// Damaged reads the whole layer from the disk, and returns in order the slots that are wrong or unreadable,
+// Damaged reads the whole layer, and returns in order the slots that are wrong or unreadable,
 // or a *CorruptError if the index is. It gives way on a busy machine unless it is awaited.
-func (f *File) Damaged(ctx context.Context, awaited func() bool) ([]Span, error) {
-	stored, err := f.Stored(ctx)
+func (f *File) Damaged(ctx context.Context, depth Depth, awaited func() bool) ([]Span, error) {
+	stored, err := f.Stored(ctx, depth)
 	if err != nil {
 		return nil, err
 	}
