@@ -10,7 +10,9 @@
 
 **Cost.** Beside a writer that never stops, boots go on at about five a second, and add to the disk's load.
 
-**What is left.** The same happens to a crowd whose own writes outlast one boot's limit, which 044f7a6 went on pacing. On a virtual clock, more than three such desktops then wrote at once.
-I tried sparing only crowds that a writer had preceded. That depended on which of the two began first, and gave [no fewer waits](../costs-of-version-5.md#the-rush-hour) on real nodes, so it was not kept.
+**What the first fix broke.** A crowd whose own writes outlast one boot's limit was no longer paced, and on a virtual clock its writes waited 1,160 ms.
+So a boot that has waited in vain notes how many writes were under way at once. Those behind it have their time in the queue counted only while there are no more than that.
 
-**Test.** `TestOneWritingDesktopDoesNotHoldACrowdOfBootsForMinutes`.
+**What failed.** Sparing only crowds that a writer had preceded depended on which began first. Starting the limit afresh at each worse wait let two or three boots slip in each time, and gave 880 ms.
+
+**Tests.** `TestOneWritingDesktopDoesNotHoldACrowdOfBootsForMinutes` and `TestACrowdThatMakesWaitsWorseIsPacedPastOneBootsPatience`.

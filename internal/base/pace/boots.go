@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -42,7 +43,9 @@ type Boots struct {
 	turn            *semaphore.Weighted
 	young, restarts *Places
 
-	calmAt time.Time // when a boot last found the node calm; the turn guards it
+	// The turn guards these.
+	calmAt  time.Time // when a boot last found the node calm
+	endless int       // how many writes at once a boot has waited for in vain since then
 }
 
 // NewBoots returns the boots of desktops that write through the window.
@@ -90,23 +93,34 @@ type lag struct {
 // even one desktop a node was too many, so the node sits out. It draws for how long, or all would come back at once.
 //
 // A boot's time in the queue counts towards its limit, unless those before it did find calm. So a crowd waits out an endless writer only once.
+// Each boot still waits afresh for the writes that have come on top of that one's.
 func (b *Boots) awaitCalm(ctx context.Context, asked time.Time) {
-	longest, part := slowBurst, b.draw()
-	for {
+	began, longest, part := time.Now(), slowBurst, b.draw()
+	var added time.Time
+	for writes := 0; ; {
 		used, earned := b.window.rest()
 		rest := time.Duration(part * float64(earned))
-		calm := time.Since(used) >= burstsApart+rest
+		idle := time.Since(used) >= burstsApart+rest
+		calm := idle
 		for _, l := range []lag{b.window.lag(), b.syncs.lag()} {
 			if l.lasts || time.Since(l.ended) < calmFor {
 				calm, longest = false, max(longest, l.length)
 			}
 		}
-		if calm {
-			b.calmAt = time.Now()
+		most := b.window.takeMost()
+		if writes = cmp.Or(most, writes); most > b.endless {
+			added = time.Now()
 		}
-		overdue := min(time.Since(asked), time.Since(b.calmAt)) >= min(calmWaits*longest, calmWithin)+rest
-		if calm || overdue || clock.Sleep(ctx, slowBurst) != nil {
-			return
+		settled := idle || b.endless > 0 && time.Since(added) >= burstsApart
+		switch limit := min(calmWaits*longest, calmWithin) + rest; {
+		case calm:
+			b.calmAt, b.endless = time.Now(), 0
+		case time.Since(began) >= limit:
+			b.endless = writes
+		case settled && min(time.Since(asked), time.Since(b.calmAt)) >= limit:
+		case clock.Sleep(ctx, slowBurst) == nil:
+			continue
 		}
+		return
 	}
 }

@@ -172,3 +172,10 @@ func TestRebootsWaitOnlyForEachOthersProcesses(t *testing.T) {
 		require.Equal(t, 20*piece, time.Since(began))
 	})
 }
+
+// Each desktop writes for longer than a boot waits, so the node is never calm.
+func TestACrowdThatMakesWaitsWorseIsPacedPastOneBootsPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, bootCrowd(t, 1, 30, 150, func() time.Duration { return 40 * time.Millisecond }), 500*time.Millisecond)
+	})
+}

@@ -30,6 +30,8 @@ type Window struct {
 
 	mu      sync.Mutex
 	used    time.Time // when a write last began or ended
+	writes  int       // under way
+	most    int       // at once, since takeMost
 	slow    int       // writes that have been under way for slowBurst
 	counted time.Time // when slow last changed
 	last    lag
@@ -41,10 +43,10 @@ func NewWindow() *Window { return &Window{room: NewPlaces(burstWindow, burstWith
 
 // Enter waits for the turn of a write of a few megabytes at most. Callers go in the order that they came.
 func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error) {
-	began := w.use()
+	began := w.use(1)
 	slow := time.AfterFunc(slowBurst, func() { w.count(1, began) })
 	end := func() {
-		if w.use(); !slow.Stop() {
+		if w.use(-1); !slow.Stop() {
 			w.count(-1, began)
 		}
 	}
@@ -59,11 +61,20 @@ func (w *Window) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 	}, nil
 }
 
-func (w *Window) use() time.Time {
+func (w *Window) use(writes int) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.used = time.Now()
+	w.used, w.writes = time.Now(), w.writes+writes
+	w.most = max(w.most, w.writes)
 	return w.used
+}
+
+// takeMost returns the most writes that were under way at once since it was last called.
+func (w *Window) takeMost() (most int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	most, w.most = w.most, w.writes
+	return most
 }
 
 func (w *Window) count(slow int, began time.Time) {
