@@ -27,6 +27,7 @@ func (s *server) GetDesktop(ctx context.Context, q *apiv1.GetDesktopRequest) (*a
 				d.OverlayBytes = uint64(r.Store().Bytes())
 			}
 		})
+		d.HeldFlows = s.heldElsewhere(v.Name)
 		return &apiv1.GetDesktopResponse{Desktop: d, Revision: revisionOf(v.Desktop)}, nil
 	})
 }

@@ -106,7 +106,7 @@ func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*a
 				err = errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
 			}
 		})
-		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies())}, err
+		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding())}, err
 	}
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
@@ -146,6 +146,7 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 				found.Add(obstacle, step.Name)
 			}
 		}
+		err = cmp.Or(err, s.countFlows(ctx, drains[i]))
 		drains[i].Obstacles = append(found.Sentences(), drains[i].GetObstacles()...)
 		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
 			s.awaitCopies(ctx, node, drains[i])

@@ -28,6 +28,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/host/depot"
+	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/move/dryrun"
 	"github.com/driftdesk/driftdesk/internal/move/protocol"
 	"github.com/driftdesk/driftdesk/internal/move/send"
@@ -87,6 +88,9 @@ type Config struct {
 
 	// UnsafeCopies returns how many copies of desktops' memory the site might lose if this node stopped now.
 	UnsafeCopies func() int
+
+	// Exchange knows guests' outward flows.
+	Exchange *outbound.Exchange
 
 	// Usage returns what a desktop that this node hosts asks of the link.
 	Usage func(desktop string) send.Usage

@@ -171,4 +171,10 @@ func printDesktop(w io.Writer, d *apiv1.Desktop) {
 		stalls = append(stalls, []string{show.Time(s.GetEnded()), length, either(s.GetRebooted(), "yes", "no"), s.GetCause()})
 	}
 	show.Section(w, stalls)
+
+	flows := [][]string{{"FLOW TO", "PROTOCOL", "FROM PORT", "HELD AT"}}
+	for _, f := range d.GetHeldFlows() {
+		flows = append(flows, []string{f.GetTo(), f.GetProtocol(), fmt.Sprint(f.GetGuestPort()), f.GetNode()})
+	}
+	show.Section(w, flows)
 }

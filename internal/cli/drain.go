@@ -49,11 +49,12 @@ The order is durable. Ctrl-C stops only the watching, and running it again shows
 func drainCommand(kind string, to *[]string, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = takesTarget(kind)
 	detach, output := cmd.Flags().Bool("detach", false, "print how things stand once the order is durable, and return"), jsonFlag(cmd)
+	patience := waitFlowsFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		answer, err := api.StartDrain(cmd.Context(), &apiv1.StartDrainRequest{Target: args[0], To: *to})
 		drain := answer.GetDrain()
 		if err == nil && !*detach {
-			drain, err = followDrain(cmd, api, kind, drain)
+			drain, err = followDrain(cmd, api, kind, drain, *patience)
 		}
 		if err != nil {
 			return err
@@ -91,11 +92,12 @@ but the lock-out needs an operator: run the command again.`,
 		Example: "  driftdesk node remove harbor/n4 --yes",
 		Args:    takesTarget("node"),
 	}
-	yes := yesFlag(cmd)
+	yes, patience := yesFlag(cmd), waitFlowsFlag(cmd)
 	return remote(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		if !*yes {
 			printConsequences(cmd.OutOrStdout(), "Removing "+args[0], []string{
 				"its desktops, replicas, standbys and ledger seat go to other nodes of its site",
+				"outward connections that guests opened there are reset, unless they end within --wait-flows",
 				"it is then locked out, and can never join again under that name",
 			}, false)
 			return nil
@@ -104,7 +106,8 @@ but the lock-out needs an operator: run the command again.`,
 		if err != nil {
 			return err
 		}
-		if _, err := followDrain(cmd, api, "node", answer.GetDrain()); err != nil {
+		drain, err := followDrain(cmd, api, "node", answer.GetDrain(), *patience)
+		if err != nil {
 			return err
 		}
 		expel := &apiv1.ExpelNodeRequest{Node: args[0], OnlyIfEmptied: answer.GetDrain().GetRemoving()} // a lost node has no drain
@@ -112,6 +115,9 @@ but the lock-out needs an operator: run the command again.`,
 			return fmt.Errorf("%s is empty, but is not locked out: %w", args[0], err)
 		}
 		show.Line(cmd.OutOrStdout(), "%s has been removed", args[0])
+		if drain.GetFlows() > 0 {
+			show.Line(cmd.OutOrStdout(), "that ends %d of guests' outward flows", drain.GetFlows())
+		}
 		return nil
 	})
 }
@@ -126,10 +132,21 @@ func takesTarget(kind string) cobra.PositionalArgs {
 	})
 }
 
-// followDrain prints a drain whenever it has changed, and returns it once it is done.
-func followDrain(cmd *cobra.Command, api *client.Client, kind string, drain *apiv1.Drain) (*apiv1.Drain, error) {
+func waitFlowsFlag(cmd *cobra.Command) *time.Duration {
+	return cmd.Flags().Duration("wait-flows", 0, "once it is empty, wait up to this `DURATION` for the outward flows that guests opened there to end")
+}
+
+// followDrain prints a drain whenever it has changed, and returns it once it is done, and its flows have ended or outlasted the patience.
+func followDrain(cmd *cobra.Command, api *client.Client, kind string, drain *apiv1.Drain, patience time.Duration) (*apiv1.Drain, error) {
+	emptied := time.Now()
+	over := func() bool {
+		if !drain.GetDone() {
+			emptied = time.Now()
+		}
+		return drain.GetDone() && (drain.GetFlows() == 0 && !drain.GetFlowsUnknown() || time.Since(emptied) >= patience)
+	}
 	target, removing, shown := drain.GetTarget(), drain.GetRemoving(), ""
-	for text := drainText(drain); !drain.GetDone(); {
+	for text := drainText(drain); !over(); {
 		if text != shown {
 			fmt.Fprint(cmd.ErrOrStderr(), text)
 		}

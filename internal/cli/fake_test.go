@@ -31,7 +31,8 @@ type fakeNode struct {
 	sites    []*apiv1.Site
 	desktop  *apiv1.Desktop
 	silent   []string
-	move     []*apiv1.Move // the states that a watcher sees
+	move     []*apiv1.Move  // the states that a watcher sees
+	drain    []*apiv1.Drain // likewise
 	watching func()
 	disk     *nbdtest.Disk
 	deleted  bool

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
 	"github.com/driftdesk/driftdesk/internal/guest/standin"
 )
 
@@ -57,6 +58,7 @@ Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 cluster unreachable, 130
 		newDoctorCommand(),
 		newEventsCommand(),
 		newImageCommand(),
+		newGuestCommand(holder.Command, holder.Main),
 		newGuestCommand(qemu.Command, qemu.Main),
 		newGuestCommand(standin.Command, standin.Main),
 		newInitCommand(),

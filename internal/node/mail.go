@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/host/gateway"
+	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/move/receive"
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/uplink"
@@ -21,6 +22,7 @@ const (
 	forReceiver
 	forGateway
 	forRoster
+	forExchange
 )
 
 // mail carries messages between the parts of two nodes.
@@ -30,6 +32,7 @@ type mail struct {
 	link      *uplink.Link
 	receiver  *receive.Receiver
 	gateway   *gateway.Gateway
+	exchange  *outbound.Exchange
 	members   *roster.Keeper
 	transport *wan.Transport
 	log       *slog.Logger
@@ -55,6 +58,10 @@ func (m *mail) relay(to cluster.Node, payload []byte) {
 	m.transport.Send(to, wan.Datagram, append([]byte{forGateway}, payload...))
 }
 
+func (m *mail) tunnel(to cluster.Node, payload []byte) {
+	m.transport.Send(to, wan.Datagram, []byte{forExchange}, payload)
+}
+
 func (m *mail) gossip(to cluster.Node, payload []byte) {
 	m.transport.Send(to, wan.Datagram, append([]byte{forRoster}, payload...))
 }
@@ -78,6 +85,8 @@ func (m *mail) receive(from cluster.Node, payload []byte) {
 		m.receiver.Express(from, payload[1:])
 	case payload[0] == forGateway:
 		m.gateway.Receive(from, payload[1:])
+	case payload[0] == forExchange:
+		m.exchange.Receive(from, payload[1:])
 	case payload[0] == forRoster:
 		m.members.Receive(from, payload[1:])
 	}

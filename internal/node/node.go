@@ -166,7 +166,7 @@ func (n *node) run(ctx context.Context) error {
 			Dir: filepath.Join(n.cfg.RunDir, "guests"), DiskSocket: diskSocket, Site: n.cfg.Name.Site(), Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 		qemu.Command: qemu.NewDriver(qemu.Options{
-			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket,
+			Dir: filepath.Join(n.cfg.RunDir, "qemu"), DiskSocket: diskSocket, OutwardSocket: outwardSocket, Node: n.cfg.Name,
 			Program: n.cfg.QEMU, Accelerator: n.cfg.QEMUAccel, Tracker: n.cfg.Tracker, Log: n.log,
 		}),
 	}
@@ -182,6 +182,7 @@ func (n *node) run(ctx context.Context) error {
 	})
 	defer n.machines.Close()
 	if err = n.open(ctx); err == nil {
+		n.mail.exchange = n.newExchange(outwardSocket)
 		n.mail.gateway = n.newGateway(users)
 	}
 	close(opened)
@@ -234,6 +235,7 @@ func (n *node) run(ctx context.Context) error {
 		g.Go(func() error { return n.serveMonitor(ctx, monitor) })
 	}
 	g.Go(func() error { return disks.Serve(ctx, guests) })
+	g.Go(func() error { return n.mail.exchange.Run(ctx) })
 	g.Go(func() error { return n.serveOutward(ctx, outward) })
 	g.Go(func() error {
 		return api.Serve(ctx, clients, api.Config{
@@ -241,7 +243,7 @@ func (n *node) run(ctx context.Context) error {
 			Site:  n.site.At(loop.Low), Roster: n.roster, Members: n.mail.members, Identity: n.identity, Depot: n.depot, Guests: n.drivers, Log: n.log,
 			Progress: n.mover.Progress, FullHash: n.mover.FullHash, DryRun: dryrun.Forecaster{Config: transfers, Streams: streams, Read: n.mover.Read, FlowTo: n.mover.FlowTo}.Run, AttachDisk: disks.Attach, Uplink: n.mail.link.Settings,
 			Maintainer: n.maintainer, Monitor: monitor, DueWithin: n.cfg.DueWithin(), Scale: transfers.Scale, KeepDeleted: time.Duration(n.cfg.KeepDeleted),
-			Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
+			Exchange: n.mail.exchange, Lags: n.mover.Lags, Usage: n.mover.Usage, Holding: n.mail.receiver.Holding, UnsafeCopies: n.shelf.Unsafe, Load: n.mail.link.Load, Dial: n.mail.transport.DialAPI,
 		})
 	})
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {

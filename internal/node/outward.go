@@ -4,18 +4,37 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/loop"
+	"github.com/driftdesk/driftdesk/internal/guest"
+	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/holder"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
 // addressesLast is how long the list of the cluster's addresses serves guests' connections.
 const addressesLast = time.Second
+
+func (n *node) newExchange(outwardSocket string) *outbound.Exchange {
+	return outbound.NewExchange(outbound.ExchangeConfig{
+		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.RunDir, "holders"), Log: n.log, Send: n.mail.tunnel, Uplink: n.mail.link.Admit,
+		Epoch: func(g outbound.Guest) cluster.Epoch { return g.(guest.Control).Epoch() },
+		Start: func(dir, desktop string) error {
+			child, err := process.Spawn(dir, holder.Command, holder.Spec{Desktop: desktop, Node: n.cfg.Name, Daemon: outwardSocket})
+			if err == nil {
+				go child.Wait() //nolint:errcheck // it only reaps the child, which may outlive this daemon
+			}
+			return err
+		},
+	})
+}
 
 // serveOutward makes guests' outward connections until ctx ends.
 func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
@@ -24,7 +43,7 @@ func (n *node) serveOutward(ctx context.Context, listener net.Listener) error {
 	var listed time.Time
 	return outbound.Serve(ctx, listener, outbound.Config{
 		Allow: n.cfg.GuestAllow, NameServers: n.cfg.GuestDNS, Log: n.log, Dial: outbound.Dialer.DialContext,
-		Uplink: n.mail.link.AdmitOutside,
+		Uplink: n.mail.link.AdmitOutside, Exchange: n.mail.exchange,
 		Confirm: func(ctx context.Context) bool {
 			confirmed, _ := loop.Await(ctx, n.site.Real, func(done func(bool, error)) { // an error confirms nothing
 				n.site.Agent.Confirm(func(confirmed bool) { done(confirmed, nil) })

@@ -1,13 +1,13 @@
-# A move or a power-off loses an upload that was wholly acknowledged
-
-This is open.
+# A move or a power-off lost an upload that was wholly acknowledged
 
 **Found by** a tester of the clients.
 
-**How it shows.** A guest sends 800,000 bytes to a busy server and closes. It is then moved or powers off, and the server gets about 120,000 bytes and a reset.
+**How it showed.** A guest sent 800,000 bytes to a busy server and closed. It was then moved or powered off, and the server got about 120,000 bytes and a reset.
 
-**Cause.** The router acknowledges what it has only buffered. When the guest ends, so does its supervisor, and the daemon resets the flow.
+**Cause.** The router acknowledges what it has only buffered. It lay in the guest's supervisor, and ended with that.
 
-**What a fix needs.** None has been tried. The supervisor must hand over what it has acknowledged before it ends, and the daemon must deliver a whole stream that it took under the lease. The latter changes the rule that nothing is sent without a lease.
+**Fix.** The router now lies in [a holder](move-resets-outward-connections.md), which outlives a move. When the guest ends, the holder resets only the flows on which the guest had yet to end its data. It passes the rest on, for up to five minutes.
 
-**Test.** `TestAWholeUploadOutlivesItsGuest`, for the daemon's part.
+**Cost.** Such an upload can reach its server after the guest's lease has ended. All of it was taken under that lease, so it is like a packet in flight. It is still lost if the holder's node dies, and the server then sees no end of the data.
+
+**Test.** `TestAWholeUploadOutlivesItsGuest`.

@@ -1,27 +1,17 @@
-# A move resets a guest's outward connections
+# A move reset a guest's outward connections
 
 **Found by** the review of cf2d4c0.
 
-**Status** open.
+**How it showed.** After a move, or a restart of the host's daemon, each TCP connection that the guest had opened to the outside was reset. A UDP stream towards the guest stayed silent.
 
-**How it shows.** After a move, or a restart of the host's daemon, each TCP connection that the guest had opened to the outside is reset. The guest is told at once, and can connect again. Connections to the guest are not affected.
+**Cause.** The far end knows a flow by the old node's address and port, and its kernel socket belonged to that node's daemon.
 
-**Cause.** The far end knows the connection by the old node's address and port, and its kernel socket belongs to that node's daemon.
+**A wrong guess.** This file once said that no fix was possible for a move, since some machine must keep the old address. The premise holds, and the conclusion did not.
+It rejected the old node as a relay, because that could then never be switched off, would load the uplinks, and would send for a desktop that it does not own.
+But most moves are commutes, after which the old node stays up. A drain can count the flows, the uplink can schedule them, and an epoch can say who may send.
 
-Nothing is lost unseen: both ends get an error, and neither takes a part for the whole.
+**Fix.** A process that outlives the daemon holds the sockets, and the guest's packets are carried to it. [guest-flows.md](../guest-flows.md) has the design and the other options.
 
-**Why no fix is possible for a move.** The far end is not ours, and it takes and sends a connection's segments only at the address that opened it. So after the move, some machine must still own that address and forward them. There are three candidates:
+**Cost.** A process for each guest and node with flows. Flows from before a move cross the WAN twice, and a guest that has live ones reported 50 to 60 ms more freeze.
 
-| Who keeps the address | Why not |
-|---|---|
-| The new node, with `TCP_REPAIR` | Answers are routed to the old node whatever the new one does. Sites share no addresses, and Driftdesk controls no routes. |
-| The old node, as a relay | A move exists so that a node or a site can be emptied and switched off. The connection then ends at that moment instead, or the drain waits for ever on one idle connection. Until then every byte crosses the uplinks that the move was meant to relieve, and a node that no longer owns the desktop sends in its name. |
-| One fixed exit for each desktop | The same, for all its traffic from the start, and a site that is cut off from that exit can no longer reach its own servers. |
-
-The last two would save connections while the first node lasts. They are a new data path between sites, not a repair, and no code was written for them.
-
-**A daemon's restart** could be survived, if the guest's supervisor held the sockets. The daemon holds them so that the lease, `guest_allow` and the uplink's schedule are enforced outside the guest's own processes, and the bytes that it has read and not yet passed on die with it. Keeping both needs acknowledged, replayable streams between the two, and a keeper of the sockets that outlives the daemon. That has not been tried.
-
-A tunnel inside the guest that follows a change of address, such as WireGuard, should keep its connections today.
-
-**Test.** `TestAnOutwardConnectionOutlivesAMove` is expected to fail.
+**Tests.** `TestAnOutwardConnectionOutlivesAMove` and `TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner`.

@@ -1922,7 +1922,9 @@ type Desktop struct {
 	// Tells its user from others who have had that name.
 	UserGeneration uint64 `protobuf:"varint,241,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
 	// The user whom it was created for, if that call ended before it was assigned.
-	IntendedUser  string `protobuf:"bytes,242,opt,name=intended_user,json=intendedUser,proto3" json:"intended_user,omitempty"`
+	IntendedUser string `protobuf:"bytes,242,opt,name=intended_user,json=intendedUser,proto3" json:"intended_user,omitempty"`
+	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
+	HeldFlows     []*HeldFlow `protobuf:"bytes,280,rep,name=held_flows,json=heldFlows,proto3" json:"held_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2181,6 +2183,84 @@ func (x *Desktop) GetIntendedUser() string {
 	return ""
 }
 
+func (x *Desktop) GetHeldFlows() []*HeldFlow {
+	if x != nil {
+		return x.HeldFlows
+	}
+	return nil
+}
+
+// A HeldFlow still leaves from the node at which a guest opened it.
+type HeldFlow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "tcp" or "udp".
+	Protocol string `protobuf:"bytes,1,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The far end's address and port.
+	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	GuestPort     uint32 `protobuf:"varint,3,opt,name=guest_port,json=guestPort,proto3" json:"guest_port,omitempty"`
+	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldFlow) Reset() {
+	*x = HeldFlow{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldFlow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldFlow) ProtoMessage() {}
+
+func (x *HeldFlow) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
+func (*HeldFlow) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HeldFlow) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *HeldFlow) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *HeldFlow) GetGuestPort() uint32 {
+	if x != nil {
+		return x.GuestPort
+	}
+	return 0
+}
+
+func (x *HeldFlow) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type Deletion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -2193,7 +2273,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2285,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[22]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2298,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{22}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Deletion) GetOperator() string {
@@ -2260,7 +2340,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2352,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[23]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2365,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{23}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Erasure) GetDesktop() string {
@@ -2341,7 +2421,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2433,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[24]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2446,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{24}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pin) GetOperator() string {
@@ -2408,7 +2488,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2500,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[25]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2513,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{25}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Token) GetId() string {
@@ -2506,7 +2586,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2598,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[26]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2611,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{26}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stall) GetEnded() *timestamppb.Timestamp {
@@ -2633,7 +2713,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2725,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[27]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2738,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{27}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Move) GetId() string {
@@ -2924,7 +3004,7 @@ type TimeSpent struct {
 
 func (x *TimeSpent) Reset() {
 	*x = TimeSpent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3016,7 @@ func (x *TimeSpent) String() string {
 func (*TimeSpent) ProtoMessage() {}
 
 func (x *TimeSpent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[28]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3029,7 @@ func (x *TimeSpent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpent.ProtoReflect.Descriptor instead.
 func (*TimeSpent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{28}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimeSpent) GetQueued() *durationpb.Duration {
@@ -3000,7 +3080,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3092,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[29]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3105,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{29}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -3061,7 +3141,7 @@ type ObserveSiteRequest struct {
 
 func (x *ObserveSiteRequest) Reset() {
 	*x = ObserveSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3153,7 @@ func (x *ObserveSiteRequest) String() string {
 func (*ObserveSiteRequest) ProtoMessage() {}
 
 func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[30]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3166,7 @@ func (x *ObserveSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteRequest.ProtoReflect.Descriptor instead.
 func (*ObserveSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{30}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObserveSiteRequest) GetSite() string {
@@ -3117,7 +3197,7 @@ type ObserveSiteResponse struct {
 
 func (x *ObserveSiteResponse) Reset() {
 	*x = ObserveSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3209,7 @@ func (x *ObserveSiteResponse) String() string {
 func (*ObserveSiteResponse) ProtoMessage() {}
 
 func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[31]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3222,7 @@ func (x *ObserveSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveSiteResponse.ProtoReflect.Descriptor instead.
 func (*ObserveSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{31}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObserveSiteResponse) GetSite() *Site {
@@ -3191,7 +3271,7 @@ type LinkLoad struct {
 
 func (x *LinkLoad) Reset() {
 	*x = LinkLoad{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3283,7 @@ func (x *LinkLoad) String() string {
 func (*LinkLoad) ProtoMessage() {}
 
 func (x *LinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[32]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3296,7 @@ func (x *LinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
 func (*LinkLoad) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{32}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LinkLoad) GetCapacity() uint64 {
@@ -3262,7 +3342,7 @@ type WatchSitesRequest struct {
 
 func (x *WatchSitesRequest) Reset() {
 	*x = WatchSitesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3354,7 @@ func (x *WatchSitesRequest) String() string {
 func (*WatchSitesRequest) ProtoMessage() {}
 
 func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[33]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3367,7 @@ func (x *WatchSitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesRequest.ProtoReflect.Descriptor instead.
 func (*WatchSitesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{33}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
 }
 
 type WatchSitesResponse struct {
@@ -3306,7 +3386,7 @@ type WatchSitesResponse struct {
 
 func (x *WatchSitesResponse) Reset() {
 	*x = WatchSitesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3398,7 @@ func (x *WatchSitesResponse) String() string {
 func (*WatchSitesResponse) ProtoMessage() {}
 
 func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[34]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3411,7 @@ func (x *WatchSitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSitesResponse.ProtoReflect.Descriptor instead.
 func (*WatchSitesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{34}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchSitesResponse) GetNode() string {
@@ -3392,7 +3472,7 @@ type SearchDesktopsRequest struct {
 
 func (x *SearchDesktopsRequest) Reset() {
 	*x = SearchDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3484,7 @@ func (x *SearchDesktopsRequest) String() string {
 func (*SearchDesktopsRequest) ProtoMessage() {}
 
 func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[35]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3497,7 @@ func (x *SearchDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{35}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SearchDesktopsRequest) GetQuery() string {
@@ -3489,7 +3569,7 @@ type SearchDesktopsResponse struct {
 
 func (x *SearchDesktopsResponse) Reset() {
 	*x = SearchDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3581,7 @@ func (x *SearchDesktopsResponse) String() string {
 func (*SearchDesktopsResponse) ProtoMessage() {}
 
 func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[36]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3594,7 @@ func (x *SearchDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*SearchDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{36}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SearchDesktopsResponse) GetDesktops() []*DesktopSummary {
@@ -3572,7 +3652,7 @@ type DesktopSummary struct {
 
 func (x *DesktopSummary) Reset() {
 	*x = DesktopSummary{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3664,7 @@ func (x *DesktopSummary) String() string {
 func (*DesktopSummary) ProtoMessage() {}
 
 func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[37]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3677,7 @@ func (x *DesktopSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopSummary.ProtoReflect.Descriptor instead.
 func (*DesktopSummary) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{37}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DesktopSummary) GetName() string {
@@ -3733,7 +3813,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3825,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[38]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3838,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{38}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMovesRequest) GetSite() string {
@@ -3863,7 +3943,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3955,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[39]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +3968,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{39}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -3946,7 +4026,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4038,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[40]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4051,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{40}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Traffic) GetStart() *timestamppb.Timestamp {
@@ -4020,7 +4100,7 @@ type LinkUse struct {
 
 func (x *LinkUse) Reset() {
 	*x = LinkUse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4112,7 @@ func (x *LinkUse) String() string {
 func (*LinkUse) ProtoMessage() {}
 
 func (x *LinkUse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[41]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4125,7 @@ func (x *LinkUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkUse.ProtoReflect.Descriptor instead.
 func (*LinkUse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{41}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LinkUse) GetMoveBytes() uint64 {
@@ -4104,7 +4184,7 @@ type ReportRushRequest struct {
 
 func (x *ReportRushRequest) Reset() {
 	*x = ReportRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4196,7 @@ func (x *ReportRushRequest) String() string {
 func (*ReportRushRequest) ProtoMessage() {}
 
 func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[42]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4209,7 @@ func (x *ReportRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushRequest.ProtoReflect.Descriptor instead.
 func (*ReportRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{42}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRushRequest) GetSince() *timestamppb.Timestamp {
@@ -4181,7 +4261,7 @@ type ReportRushResponse struct {
 
 func (x *ReportRushResponse) Reset() {
 	*x = ReportRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4273,7 @@ func (x *ReportRushResponse) String() string {
 func (*ReportRushResponse) ProtoMessage() {}
 
 func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[43]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4286,7 @@ func (x *ReportRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRushResponse.ProtoReflect.Descriptor instead.
 func (*ReportRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{43}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportRushResponse) GetSince() *timestamppb.Timestamp {
@@ -4323,7 +4403,7 @@ type MoveFigures struct {
 
 func (x *MoveFigures) Reset() {
 	*x = MoveFigures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4415,7 @@ func (x *MoveFigures) String() string {
 func (*MoveFigures) ProtoMessage() {}
 
 func (x *MoveFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[44]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4428,7 @@ func (x *MoveFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFigures.ProtoReflect.Descriptor instead.
 func (*MoveFigures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{44}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MoveFigures) GetOnTime() uint32 {
@@ -4432,7 +4512,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4524,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[45]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4537,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{45}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Spread) GetMedian() *durationpb.Duration {
@@ -4505,7 +4585,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4597,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[46]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4610,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{46}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LinkReport) GetSite() string {
@@ -4607,7 +4687,7 @@ type MeasureRushRequest struct {
 
 func (x *MeasureRushRequest) Reset() {
 	*x = MeasureRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4699,7 @@ func (x *MeasureRushRequest) String() string {
 func (*MeasureRushRequest) ProtoMessage() {}
 
 func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[47]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4712,7 @@ func (x *MeasureRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{47}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MeasureRushRequest) GetThisSite() bool {
@@ -4667,7 +4747,7 @@ type MeasureRushResponse struct {
 
 func (x *MeasureRushResponse) Reset() {
 	*x = MeasureRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4759,7 @@ func (x *MeasureRushResponse) String() string {
 func (*MeasureRushResponse) ProtoMessage() {}
 
 func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[48]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4772,7 @@ func (x *MeasureRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRushResponse.ProtoReflect.Descriptor instead.
 func (*MeasureRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{48}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MeasureRushResponse) GetTime() *timestamppb.Timestamp {
@@ -4768,7 +4848,7 @@ type SlowRoute struct {
 
 func (x *SlowRoute) Reset() {
 	*x = SlowRoute{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4860,7 @@ func (x *SlowRoute) String() string {
 func (*SlowRoute) ProtoMessage() {}
 
 func (x *SlowRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[49]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4873,7 @@ func (x *SlowRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRoute.ProtoReflect.Descriptor instead.
 func (*SlowRoute) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{49}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SlowRoute) GetSite() string {
@@ -4845,7 +4925,7 @@ type SiteMeasures struct {
 
 func (x *SiteMeasures) Reset() {
 	*x = SiteMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4937,7 @@ func (x *SiteMeasures) String() string {
 func (*SiteMeasures) ProtoMessage() {}
 
 func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[50]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4950,7 @@ func (x *SiteMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMeasures.ProtoReflect.Descriptor instead.
 func (*SiteMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{50}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SiteMeasures) GetName() string {
@@ -4935,7 +5015,7 @@ type DesktopMeasures struct {
 
 func (x *DesktopMeasures) Reset() {
 	*x = DesktopMeasures{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4947,7 +5027,7 @@ func (x *DesktopMeasures) String() string {
 func (*DesktopMeasures) ProtoMessage() {}
 
 func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[51]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4960,7 +5040,7 @@ func (x *DesktopMeasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesktopMeasures.ProtoReflect.Descriptor instead.
 func (*DesktopMeasures) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{51}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DesktopMeasures) GetName() string {
@@ -5061,7 +5141,7 @@ type ForecastRushRequest struct {
 
 func (x *ForecastRushRequest) Reset() {
 	*x = ForecastRushRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5073,7 +5153,7 @@ func (x *ForecastRushRequest) String() string {
 func (*ForecastRushRequest) ProtoMessage() {}
 
 func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[52]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5086,7 +5166,7 @@ func (x *ForecastRushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushRequest.ProtoReflect.Descriptor instead.
 func (*ForecastRushRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{52}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForecastRushRequest) GetAhead() *durationpb.Duration {
@@ -5135,7 +5215,7 @@ type ForecastRushResponse struct {
 
 func (x *ForecastRushResponse) Reset() {
 	*x = ForecastRushResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5227,7 @@ func (x *ForecastRushResponse) String() string {
 func (*ForecastRushResponse) ProtoMessage() {}
 
 func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[53]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5240,7 @@ func (x *ForecastRushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastRushResponse.ProtoReflect.Descriptor instead.
 func (*ForecastRushResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{53}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForecastRushResponse) GetExpected() *ReportRushResponse {
@@ -5241,7 +5321,7 @@ type SiteForecast struct {
 
 func (x *SiteForecast) Reset() {
 	*x = SiteForecast{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5333,7 @@ func (x *SiteForecast) String() string {
 func (*SiteForecast) ProtoMessage() {}
 
 func (x *SiteForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[54]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5346,7 @@ func (x *SiteForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteForecast.ProtoReflect.Descriptor instead.
 func (*SiteForecast) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{54}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SiteForecast) GetSite() string {
@@ -5345,7 +5425,7 @@ type LinkDemand struct {
 
 func (x *LinkDemand) Reset() {
 	*x = LinkDemand{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5437,7 @@ func (x *LinkDemand) String() string {
 func (*LinkDemand) ProtoMessage() {}
 
 func (x *LinkDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[55]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5450,7 @@ func (x *LinkDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDemand.ProtoReflect.Descriptor instead.
 func (*LinkDemand) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{55}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LinkDemand) GetDueBytes() uint64 {
@@ -5405,7 +5485,7 @@ type ListStandbysRequest struct {
 
 func (x *ListStandbysRequest) Reset() {
 	*x = ListStandbysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5417,7 +5497,7 @@ func (x *ListStandbysRequest) String() string {
 func (*ListStandbysRequest) ProtoMessage() {}
 
 func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[56]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5430,7 +5510,7 @@ func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysRequest.ProtoReflect.Descriptor instead.
 func (*ListStandbysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{56}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListStandbysRequest) GetName() string {
@@ -5461,7 +5541,7 @@ type ListStandbysResponse struct {
 
 func (x *ListStandbysResponse) Reset() {
 	*x = ListStandbysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5553,7 @@ func (x *ListStandbysResponse) String() string {
 func (*ListStandbysResponse) ProtoMessage() {}
 
 func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[57]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5486,7 +5566,7 @@ func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStandbysResponse.ProtoReflect.Descriptor instead.
 func (*ListStandbysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{57}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListStandbysResponse) GetStandbys() []*Standby {
@@ -5530,7 +5610,7 @@ type StandbyContent struct {
 
 func (x *StandbyContent) Reset() {
 	*x = StandbyContent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5622,7 @@ func (x *StandbyContent) String() string {
 func (*StandbyContent) ProtoMessage() {}
 
 func (x *StandbyContent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[58]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5635,7 @@ func (x *StandbyContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyContent.ProtoReflect.Descriptor instead.
 func (*StandbyContent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{58}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StandbyContent) GetDiskRoot() []byte {
@@ -5602,7 +5682,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5614,7 +5694,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[59]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5627,7 +5707,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{59}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Standby) GetSite() string {
@@ -5694,7 +5774,7 @@ type GetImageSkewRequest struct {
 
 func (x *GetImageSkewRequest) Reset() {
 	*x = GetImageSkewRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5706,7 +5786,7 @@ func (x *GetImageSkewRequest) String() string {
 func (*GetImageSkewRequest) ProtoMessage() {}
 
 func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[60]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5719,7 +5799,7 @@ func (x *GetImageSkewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewRequest.ProtoReflect.Descriptor instead.
 func (*GetImageSkewRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{60}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
 }
 
 type GetImageSkewResponse struct {
@@ -5735,7 +5815,7 @@ type GetImageSkewResponse struct {
 
 func (x *GetImageSkewResponse) Reset() {
 	*x = GetImageSkewResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5747,7 +5827,7 @@ func (x *GetImageSkewResponse) String() string {
 func (*GetImageSkewResponse) ProtoMessage() {}
 
 func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[61]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5760,7 +5840,7 @@ func (x *GetImageSkewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImageSkewResponse.ProtoReflect.Descriptor instead.
 func (*GetImageSkewResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{61}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetImageSkewResponse) GetImages() []*ImageSkew {
@@ -5797,7 +5877,7 @@ type ImageSkew struct {
 
 func (x *ImageSkew) Reset() {
 	*x = ImageSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5889,7 @@ func (x *ImageSkew) String() string {
 func (*ImageSkew) ProtoMessage() {}
 
 func (x *ImageSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[62]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5902,7 @@ func (x *ImageSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageSkew.ProtoReflect.Descriptor instead.
 func (*ImageSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{62}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ImageSkew) GetName() string {
@@ -5867,7 +5947,7 @@ type SiteSkew struct {
 
 func (x *SiteSkew) Reset() {
 	*x = SiteSkew{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5959,7 @@ func (x *SiteSkew) String() string {
 func (*SiteSkew) ProtoMessage() {}
 
 func (x *SiteSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[63]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +5972,7 @@ func (x *SiteSkew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSkew.ProtoReflect.Descriptor instead.
 func (*SiteSkew) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{63}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SiteSkew) GetSite() string {
@@ -5935,7 +6015,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6027,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[64]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6040,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{64}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Lack) GetLayer() string {
@@ -5996,7 +6076,7 @@ type ListLayersRequest struct {
 
 func (x *ListLayersRequest) Reset() {
 	*x = ListLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6088,7 @@ func (x *ListLayersRequest) String() string {
 func (*ListLayersRequest) ProtoMessage() {}
 
 func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[65]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6101,7 @@ func (x *ListLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersRequest.ProtoReflect.Descriptor instead.
 func (*ListLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{65}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListLayersRequest) GetSite() string {
@@ -6051,7 +6131,7 @@ type ListLayersResponse struct {
 
 func (x *ListLayersResponse) Reset() {
 	*x = ListLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6143,7 @@ func (x *ListLayersResponse) String() string {
 func (*ListLayersResponse) ProtoMessage() {}
 
 func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[66]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6156,7 @@ func (x *ListLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListLayersResponse) GetHoldings() []*ListLayersResponse_Holding {
@@ -6118,7 +6198,7 @@ type Checksums struct {
 
 func (x *Checksums) Reset() {
 	*x = Checksums{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6210,7 @@ func (x *Checksums) String() string {
 func (*Checksums) ProtoMessage() {}
 
 func (x *Checksums) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[67]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6223,7 @@ func (x *Checksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
 func (*Checksums) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Checksums) GetMemory() string {
@@ -6188,7 +6268,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6200,7 +6280,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[68]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6213,7 +6293,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{68}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Event) GetSite() string {
@@ -6328,7 +6408,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6340,7 +6420,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[69]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6353,7 +6433,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{69}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListEventsRequest) GetSite() string {
@@ -6426,7 +6506,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6518,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[70]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6531,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{70}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -6492,7 +6572,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6504,7 +6584,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[71]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6517,7 +6597,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{71}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusRequest) GetSite() string {
@@ -6538,7 +6618,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6550,7 +6630,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[72]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6563,7 +6643,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{72}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -6595,7 +6675,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6687,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[73]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6700,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ImportImageRequest) GetPart() isImportImageRequest_Part {
@@ -6688,7 +6768,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6780,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[74]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +6793,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -6736,7 +6816,7 @@ type StackImageRequest struct {
 
 func (x *StackImageRequest) Reset() {
 	*x = StackImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6748,7 +6828,7 @@ func (x *StackImageRequest) String() string {
 func (*StackImageRequest) ProtoMessage() {}
 
 func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[75]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6761,7 +6841,7 @@ func (x *StackImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageRequest.ProtoReflect.Descriptor instead.
 func (*StackImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{75}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StackImageRequest) GetName() string {
@@ -6801,7 +6881,7 @@ type StackImageResponse struct {
 
 func (x *StackImageResponse) Reset() {
 	*x = StackImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6813,7 +6893,7 @@ func (x *StackImageResponse) String() string {
 func (*StackImageResponse) ProtoMessage() {}
 
 func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[76]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6826,7 +6906,7 @@ func (x *StackImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackImageResponse.ProtoReflect.Descriptor instead.
 func (*StackImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{76}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *StackImageResponse) GetImage() *Image {
@@ -6848,7 +6928,7 @@ type InspectImageRequest struct {
 
 func (x *InspectImageRequest) Reset() {
 	*x = InspectImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6860,7 +6940,7 @@ func (x *InspectImageRequest) String() string {
 func (*InspectImageRequest) ProtoMessage() {}
 
 func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[77]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6873,7 +6953,7 @@ func (x *InspectImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageRequest.ProtoReflect.Descriptor instead.
 func (*InspectImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{77}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *InspectImageRequest) GetSite() string {
@@ -6904,7 +6984,7 @@ type InspectImageResponse struct {
 
 func (x *InspectImageResponse) Reset() {
 	*x = InspectImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +6996,7 @@ func (x *InspectImageResponse) String() string {
 func (*InspectImageResponse) ProtoMessage() {}
 
 func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[78]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7009,7 @@ func (x *InspectImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectImageResponse.ProtoReflect.Descriptor instead.
 func (*InspectImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{78}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *InspectImageResponse) GetContent() string {
@@ -6969,7 +7049,7 @@ type PushImageRequest struct {
 
 func (x *PushImageRequest) Reset() {
 	*x = PushImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6981,7 +7061,7 @@ func (x *PushImageRequest) String() string {
 func (*PushImageRequest) ProtoMessage() {}
 
 func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[79]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6994,7 +7074,7 @@ func (x *PushImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageRequest.ProtoReflect.Descriptor instead.
 func (*PushImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{79}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PushImageRequest) GetName() string {
@@ -7043,7 +7123,7 @@ type PushImageResponse struct {
 
 func (x *PushImageResponse) Reset() {
 	*x = PushImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7055,7 +7135,7 @@ func (x *PushImageResponse) String() string {
 func (*PushImageResponse) ProtoMessage() {}
 
 func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[80]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7068,7 +7148,7 @@ func (x *PushImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushImageResponse.ProtoReflect.Descriptor instead.
 func (*PushImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{80}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *PushImageResponse) GetImages() []*Image {
@@ -7101,7 +7181,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7193,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[81]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7206,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{81}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RemoveImageRequest) GetName() string {
@@ -7175,7 +7255,7 @@ type RemoveImageResponse struct {
 
 func (x *RemoveImageResponse) Reset() {
 	*x = RemoveImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7267,7 @@ func (x *RemoveImageResponse) String() string {
 func (*RemoveImageResponse) ProtoMessage() {}
 
 func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[82]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7280,7 @@ func (x *RemoveImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageResponse.ProtoReflect.Descriptor instead.
 func (*RemoveImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{82}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RemoveImageResponse) GetImages() []*Image {
@@ -7229,7 +7309,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7241,7 +7321,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[83]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7254,7 +7334,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{83}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FindImageRequest) GetName() string {
@@ -7290,7 +7370,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7302,7 +7382,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[84]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7315,7 +7395,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{84}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FindImageResponse) GetImage() *Image {
@@ -7346,7 +7426,7 @@ type RecordImageRequest struct {
 
 func (x *RecordImageRequest) Reset() {
 	*x = RecordImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7358,7 +7438,7 @@ func (x *RecordImageRequest) String() string {
 func (*RecordImageRequest) ProtoMessage() {}
 
 func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[85]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7371,7 +7451,7 @@ func (x *RecordImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageRequest.ProtoReflect.Descriptor instead.
 func (*RecordImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{85}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RecordImageRequest) GetImage() *Image {
@@ -7410,7 +7490,7 @@ type RecordImageResponse struct {
 
 func (x *RecordImageResponse) Reset() {
 	*x = RecordImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +7502,7 @@ func (x *RecordImageResponse) String() string {
 func (*RecordImageResponse) ProtoMessage() {}
 
 func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[86]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +7515,7 @@ func (x *RecordImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImageResponse.ProtoReflect.Descriptor instead.
 func (*RecordImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{86}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
 }
 
 type LayerCheck struct {
@@ -7452,7 +7532,7 @@ type LayerCheck struct {
 
 func (x *LayerCheck) Reset() {
 	*x = LayerCheck{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7464,7 +7544,7 @@ func (x *LayerCheck) String() string {
 func (*LayerCheck) ProtoMessage() {}
 
 func (x *LayerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[87]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7477,7 +7557,7 @@ func (x *LayerCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerCheck.ProtoReflect.Descriptor instead.
 func (*LayerCheck) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{87}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *LayerCheck) GetNode() string {
@@ -7527,7 +7607,7 @@ type VerifyImageRequest struct {
 
 func (x *VerifyImageRequest) Reset() {
 	*x = VerifyImageRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7539,7 +7619,7 @@ func (x *VerifyImageRequest) String() string {
 func (*VerifyImageRequest) ProtoMessage() {}
 
 func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[88]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7552,7 +7632,7 @@ func (x *VerifyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageRequest.ProtoReflect.Descriptor instead.
 func (*VerifyImageRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{88}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *VerifyImageRequest) GetName() string {
@@ -7582,7 +7662,7 @@ type VerifyImageResponse struct {
 
 func (x *VerifyImageResponse) Reset() {
 	*x = VerifyImageResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7594,7 +7674,7 @@ func (x *VerifyImageResponse) String() string {
 func (*VerifyImageResponse) ProtoMessage() {}
 
 func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[89]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7607,7 +7687,7 @@ func (x *VerifyImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyImageResponse.ProtoReflect.Descriptor instead.
 func (*VerifyImageResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{89}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *VerifyImageResponse) GetChecks() []*LayerCheck {
@@ -7641,7 +7721,7 @@ type VerifyLayersRequest struct {
 
 func (x *VerifyLayersRequest) Reset() {
 	*x = VerifyLayersRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7653,7 +7733,7 @@ func (x *VerifyLayersRequest) String() string {
 func (*VerifyLayersRequest) ProtoMessage() {}
 
 func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[90]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7666,7 +7746,7 @@ func (x *VerifyLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersRequest.ProtoReflect.Descriptor instead.
 func (*VerifyLayersRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{90}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *VerifyLayersRequest) GetLayers() []string {
@@ -7685,7 +7765,7 @@ type VerifyLayersResponse struct {
 
 func (x *VerifyLayersResponse) Reset() {
 	*x = VerifyLayersResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7697,7 +7777,7 @@ func (x *VerifyLayersResponse) String() string {
 func (*VerifyLayersResponse) ProtoMessage() {}
 
 func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[91]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7710,7 +7790,7 @@ func (x *VerifyLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLayersResponse.ProtoReflect.Descriptor instead.
 func (*VerifyLayersResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{91}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *VerifyLayersResponse) GetChecks() []*LayerCheck {
@@ -7730,7 +7810,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7742,7 +7822,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[92]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7755,7 +7835,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{92}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListImagesRequest) GetSite() string {
@@ -7775,7 +7855,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7787,7 +7867,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[93]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7800,7 +7880,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{93}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7846,7 +7926,7 @@ type CreateDesktopRequest struct {
 
 func (x *CreateDesktopRequest) Reset() {
 	*x = CreateDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7858,7 +7938,7 @@ func (x *CreateDesktopRequest) String() string {
 func (*CreateDesktopRequest) ProtoMessage() {}
 
 func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[94]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7871,7 +7951,7 @@ func (x *CreateDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopRequest.ProtoReflect.Descriptor instead.
 func (*CreateDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{94}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CreateDesktopRequest) GetRequestId() string {
@@ -7969,7 +8049,7 @@ type HoldNameRequest struct {
 
 func (x *HoldNameRequest) Reset() {
 	*x = HoldNameRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7981,7 +8061,7 @@ func (x *HoldNameRequest) String() string {
 func (*HoldNameRequest) ProtoMessage() {}
 
 func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[95]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7994,7 +8074,7 @@ func (x *HoldNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameRequest.ProtoReflect.Descriptor instead.
 func (*HoldNameRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{95}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *HoldNameRequest) GetKind() string {
@@ -8019,7 +8099,7 @@ type HoldNameResponse struct {
 
 func (x *HoldNameResponse) Reset() {
 	*x = HoldNameResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8031,7 +8111,7 @@ func (x *HoldNameResponse) String() string {
 func (*HoldNameResponse) ProtoMessage() {}
 
 func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[96]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8044,7 +8124,7 @@ func (x *HoldNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldNameResponse.ProtoReflect.Descriptor instead.
 func (*HoldNameResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{96}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
 }
 
 type CreateDesktopResponse struct {
@@ -8058,7 +8138,7 @@ type CreateDesktopResponse struct {
 
 func (x *CreateDesktopResponse) Reset() {
 	*x = CreateDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8070,7 +8150,7 @@ func (x *CreateDesktopResponse) String() string {
 func (*CreateDesktopResponse) ProtoMessage() {}
 
 func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[97]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8083,7 +8163,7 @@ func (x *CreateDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDesktopResponse.ProtoReflect.Descriptor instead.
 func (*CreateDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{97}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *CreateDesktopResponse) GetDesktop() *Desktop {
@@ -8122,7 +8202,7 @@ type ListDesktopsRequest struct {
 
 func (x *ListDesktopsRequest) Reset() {
 	*x = ListDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8134,7 +8214,7 @@ func (x *ListDesktopsRequest) String() string {
 func (*ListDesktopsRequest) ProtoMessage() {}
 
 func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[98]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8147,7 +8227,7 @@ func (x *ListDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{98}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListDesktopsRequest) GetSite() string {
@@ -8215,7 +8295,7 @@ type ListDesktopsResponse struct {
 
 func (x *ListDesktopsResponse) Reset() {
 	*x = ListDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8227,7 +8307,7 @@ func (x *ListDesktopsResponse) String() string {
 func (*ListDesktopsResponse) ProtoMessage() {}
 
 func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[99]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8240,7 +8320,7 @@ func (x *ListDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{99}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListDesktopsResponse) GetDesktops() []*Desktop {
@@ -8289,7 +8369,7 @@ type GetDesktopRequest struct {
 
 func (x *GetDesktopRequest) Reset() {
 	*x = GetDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8301,7 +8381,7 @@ func (x *GetDesktopRequest) String() string {
 func (*GetDesktopRequest) ProtoMessage() {}
 
 func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[100]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8314,7 +8394,7 @@ func (x *GetDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopRequest.ProtoReflect.Descriptor instead.
 func (*GetDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{100}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetDesktopRequest) GetName() string {
@@ -8342,7 +8422,7 @@ type GetDesktopResponse struct {
 
 func (x *GetDesktopResponse) Reset() {
 	*x = GetDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8354,7 +8434,7 @@ func (x *GetDesktopResponse) String() string {
 func (*GetDesktopResponse) ProtoMessage() {}
 
 func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[101]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8367,7 +8447,7 @@ func (x *GetDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDesktopResponse.ProtoReflect.Descriptor instead.
 func (*GetDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{101}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *GetDesktopResponse) GetDesktop() *Desktop {
@@ -8394,7 +8474,7 @@ type StartDesktopRequest struct {
 
 func (x *StartDesktopRequest) Reset() {
 	*x = StartDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8406,7 +8486,7 @@ func (x *StartDesktopRequest) String() string {
 func (*StartDesktopRequest) ProtoMessage() {}
 
 func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[102]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8419,7 +8499,7 @@ func (x *StartDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StartDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{102}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *StartDesktopRequest) GetName() string {
@@ -8445,7 +8525,7 @@ type StartDesktopResponse struct {
 
 func (x *StartDesktopResponse) Reset() {
 	*x = StartDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8457,7 +8537,7 @@ func (x *StartDesktopResponse) String() string {
 func (*StartDesktopResponse) ProtoMessage() {}
 
 func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[103]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8470,7 +8550,7 @@ func (x *StartDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StartDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{103}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *StartDesktopResponse) GetDesktop() *Desktop {
@@ -8494,7 +8574,7 @@ type StopDesktopRequest struct {
 
 func (x *StopDesktopRequest) Reset() {
 	*x = StopDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8506,7 +8586,7 @@ func (x *StopDesktopRequest) String() string {
 func (*StopDesktopRequest) ProtoMessage() {}
 
 func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[104]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8519,7 +8599,7 @@ func (x *StopDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopRequest.ProtoReflect.Descriptor instead.
 func (*StopDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{104}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *StopDesktopRequest) GetName() string {
@@ -8559,7 +8639,7 @@ type StopDesktopResponse struct {
 
 func (x *StopDesktopResponse) Reset() {
 	*x = StopDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8571,7 +8651,7 @@ func (x *StopDesktopResponse) String() string {
 func (*StopDesktopResponse) ProtoMessage() {}
 
 func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[105]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8584,7 +8664,7 @@ func (x *StopDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopDesktopResponse.ProtoReflect.Descriptor instead.
 func (*StopDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{105}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *StopDesktopResponse) GetDesktop() *Desktop {
@@ -8610,7 +8690,7 @@ type SetHardwareRequest struct {
 
 func (x *SetHardwareRequest) Reset() {
 	*x = SetHardwareRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8622,7 +8702,7 @@ func (x *SetHardwareRequest) String() string {
 func (*SetHardwareRequest) ProtoMessage() {}
 
 func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[106]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8635,7 +8715,7 @@ func (x *SetHardwareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareRequest.ProtoReflect.Descriptor instead.
 func (*SetHardwareRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{106}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *SetHardwareRequest) GetName() string {
@@ -8682,7 +8762,7 @@ type SetHardwareResponse struct {
 
 func (x *SetHardwareResponse) Reset() {
 	*x = SetHardwareResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8694,7 +8774,7 @@ func (x *SetHardwareResponse) String() string {
 func (*SetHardwareResponse) ProtoMessage() {}
 
 func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[107]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8707,7 +8787,7 @@ func (x *SetHardwareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHardwareResponse.ProtoReflect.Descriptor instead.
 func (*SetHardwareResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{107}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *SetHardwareResponse) GetDesktop() *Desktop {
@@ -8730,7 +8810,7 @@ type DeleteDesktopRequest struct {
 
 func (x *DeleteDesktopRequest) Reset() {
 	*x = DeleteDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8742,7 +8822,7 @@ func (x *DeleteDesktopRequest) String() string {
 func (*DeleteDesktopRequest) ProtoMessage() {}
 
 func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[108]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8755,7 +8835,7 @@ func (x *DeleteDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{108}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *DeleteDesktopRequest) GetName() string {
@@ -8793,7 +8873,7 @@ type DeleteDesktopResponse struct {
 
 func (x *DeleteDesktopResponse) Reset() {
 	*x = DeleteDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8805,7 +8885,7 @@ func (x *DeleteDesktopResponse) String() string {
 func (*DeleteDesktopResponse) ProtoMessage() {}
 
 func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[109]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8818,7 +8898,7 @@ func (x *DeleteDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDesktopResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{109}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *DeleteDesktopResponse) GetDeletion() *Deletion {
@@ -8852,7 +8932,7 @@ type RestoreDesktopRequest struct {
 
 func (x *RestoreDesktopRequest) Reset() {
 	*x = RestoreDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8864,7 +8944,7 @@ func (x *RestoreDesktopRequest) String() string {
 func (*RestoreDesktopRequest) ProtoMessage() {}
 
 func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[110]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8877,7 +8957,7 @@ func (x *RestoreDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{110}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RestoreDesktopRequest) GetName() string {
@@ -8905,7 +8985,7 @@ type RestoreDesktopResponse struct {
 
 func (x *RestoreDesktopResponse) Reset() {
 	*x = RestoreDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8917,7 +8997,7 @@ func (x *RestoreDesktopResponse) String() string {
 func (*RestoreDesktopResponse) ProtoMessage() {}
 
 func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[111]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8930,7 +9010,7 @@ func (x *RestoreDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RestoreDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{111}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *RestoreDesktopResponse) GetDesktop() *Desktop {
@@ -8957,7 +9037,7 @@ type EraseDesktopRequest struct {
 
 func (x *EraseDesktopRequest) Reset() {
 	*x = EraseDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8969,7 +9049,7 @@ func (x *EraseDesktopRequest) String() string {
 func (*EraseDesktopRequest) ProtoMessage() {}
 
 func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[112]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8982,7 +9062,7 @@ func (x *EraseDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopRequest.ProtoReflect.Descriptor instead.
 func (*EraseDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{112}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *EraseDesktopRequest) GetName() string {
@@ -9011,7 +9091,7 @@ type EraseDesktopResponse struct {
 
 func (x *EraseDesktopResponse) Reset() {
 	*x = EraseDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9023,7 +9103,7 @@ func (x *EraseDesktopResponse) String() string {
 func (*EraseDesktopResponse) ProtoMessage() {}
 
 func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[113]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9036,7 +9116,7 @@ func (x *EraseDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseDesktopResponse.ProtoReflect.Descriptor instead.
 func (*EraseDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{113}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *EraseDesktopResponse) GetWaiting() *Erasure {
@@ -9063,7 +9143,7 @@ type ListDeletedRequest struct {
 
 func (x *ListDeletedRequest) Reset() {
 	*x = ListDeletedRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9075,7 +9155,7 @@ func (x *ListDeletedRequest) String() string {
 func (*ListDeletedRequest) ProtoMessage() {}
 
 func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[114]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9088,7 +9168,7 @@ func (x *ListDeletedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletedRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{114}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ListDeletedRequest) GetSite() string {
@@ -9109,7 +9189,7 @@ type ListDeletedResponse struct {
 
 func (x *ListDeletedResponse) Reset() {
 	*x = ListDeletedResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9121,7 +9201,7 @@ func (x *ListDeletedResponse) String() string {
 func (*ListDeletedResponse) ProtoMessage() {}
 
 func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[115]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9134,7 +9214,7 @@ func (x *ListDeletedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletedResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletedResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{115}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ListDeletedResponse) GetDesktops() []*Desktop {
@@ -9173,7 +9253,7 @@ type SetCommuteRequest struct {
 
 func (x *SetCommuteRequest) Reset() {
 	*x = SetCommuteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9185,7 +9265,7 @@ func (x *SetCommuteRequest) String() string {
 func (*SetCommuteRequest) ProtoMessage() {}
 
 func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[116]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9198,7 +9278,7 @@ func (x *SetCommuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteRequest.ProtoReflect.Descriptor instead.
 func (*SetCommuteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{116}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *SetCommuteRequest) GetName() string {
@@ -9251,7 +9331,7 @@ type SetCommuteResponse struct {
 
 func (x *SetCommuteResponse) Reset() {
 	*x = SetCommuteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9263,7 +9343,7 @@ func (x *SetCommuteResponse) String() string {
 func (*SetCommuteResponse) ProtoMessage() {}
 
 func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[117]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9276,7 +9356,7 @@ func (x *SetCommuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCommuteResponse.ProtoReflect.Descriptor instead.
 func (*SetCommuteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{117}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
 }
 
 // What 'desktop ready' makes of ListDesktops and ListStandbys.
@@ -9292,7 +9372,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9304,7 +9384,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[118]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9317,7 +9397,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *Readiness) GetTrips() []*Readiness_Trip {
@@ -9350,7 +9430,7 @@ type SiteSilent struct {
 
 func (x *SiteSilent) Reset() {
 	*x = SiteSilent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9362,7 +9442,7 @@ func (x *SiteSilent) String() string {
 func (*SiteSilent) ProtoMessage() {}
 
 func (x *SiteSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[119]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9375,7 +9455,7 @@ func (x *SiteSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSilent.ProtoReflect.Descriptor instead.
 func (*SiteSilent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
 }
 
 // A detail of the error with which a late order is refused.
@@ -9389,7 +9469,7 @@ type Overtaken struct {
 
 func (x *Overtaken) Reset() {
 	*x = Overtaken{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9401,7 +9481,7 @@ func (x *Overtaken) String() string {
 func (*Overtaken) ProtoMessage() {}
 
 func (x *Overtaken) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[120]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9414,7 +9494,7 @@ func (x *Overtaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtaken.ProtoReflect.Descriptor instead.
 func (*Overtaken) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{120}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *Overtaken) GetRisks() []string {
@@ -9441,7 +9521,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9453,7 +9533,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[121]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9466,7 +9546,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{121}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *GetRevisionRequest) GetSubject() isGetRevisionRequest_Subject {
@@ -9585,7 +9665,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9597,7 +9677,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[122]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9610,7 +9690,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{122}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *GetRevisionResponse) GetRevision() string {
@@ -9629,7 +9709,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9641,7 +9721,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[123]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9654,7 +9734,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{123}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -9676,7 +9756,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9688,7 +9768,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[124]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9701,7 +9781,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{124}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ExportDiskResponse) GetSizeBytes() uint64 {
@@ -9738,7 +9818,7 @@ type OpenDiskRequest struct {
 
 func (x *OpenDiskRequest) Reset() {
 	*x = OpenDiskRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9750,7 +9830,7 @@ func (x *OpenDiskRequest) String() string {
 func (*OpenDiskRequest) ProtoMessage() {}
 
 func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[125]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9763,7 +9843,7 @@ func (x *OpenDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskRequest.ProtoReflect.Descriptor instead.
 func (*OpenDiskRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{125}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *OpenDiskRequest) GetName() string {
@@ -9796,7 +9876,7 @@ type OpenDiskResponse struct {
 
 func (x *OpenDiskResponse) Reset() {
 	*x = OpenDiskResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9808,7 +9888,7 @@ func (x *OpenDiskResponse) String() string {
 func (*OpenDiskResponse) ProtoMessage() {}
 
 func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[126]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9821,7 +9901,7 @@ func (x *OpenDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenDiskResponse.ProtoReflect.Descriptor instead.
 func (*OpenDiskResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{126}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *OpenDiskResponse) GetData() []byte {
@@ -9847,7 +9927,7 @@ type RequestMoveRequest struct {
 
 func (x *RequestMoveRequest) Reset() {
 	*x = RequestMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9859,7 +9939,7 @@ func (x *RequestMoveRequest) String() string {
 func (*RequestMoveRequest) ProtoMessage() {}
 
 func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[127]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9872,7 +9952,7 @@ func (x *RequestMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveRequest.ProtoReflect.Descriptor instead.
 func (*RequestMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{127}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *RequestMoveRequest) GetId() string {
@@ -9919,7 +9999,7 @@ type RequestMoveResponse struct {
 
 func (x *RequestMoveResponse) Reset() {
 	*x = RequestMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9931,7 +10011,7 @@ func (x *RequestMoveResponse) String() string {
 func (*RequestMoveResponse) ProtoMessage() {}
 
 func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[128]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9944,7 +10024,7 @@ func (x *RequestMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestMoveResponse.ProtoReflect.Descriptor instead.
 func (*RequestMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{128}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *RequestMoveResponse) GetMove() *Move {
@@ -9965,7 +10045,7 @@ type WatchMoveRequest struct {
 
 func (x *WatchMoveRequest) Reset() {
 	*x = WatchMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9977,7 +10057,7 @@ func (x *WatchMoveRequest) String() string {
 func (*WatchMoveRequest) ProtoMessage() {}
 
 func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[129]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9990,7 +10070,7 @@ func (x *WatchMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveRequest.ProtoReflect.Descriptor instead.
 func (*WatchMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{129}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *WatchMoveRequest) GetName() string {
@@ -10016,7 +10096,7 @@ type WatchMoveResponse struct {
 
 func (x *WatchMoveResponse) Reset() {
 	*x = WatchMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10028,7 +10108,7 @@ func (x *WatchMoveResponse) String() string {
 func (*WatchMoveResponse) ProtoMessage() {}
 
 func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[130]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10041,7 +10121,7 @@ func (x *WatchMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMoveResponse.ProtoReflect.Descriptor instead.
 func (*WatchMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{130}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *WatchMoveResponse) GetMove() *Move {
@@ -10064,7 +10144,7 @@ type GetFullHashRequest struct {
 
 func (x *GetFullHashRequest) Reset() {
 	*x = GetFullHashRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10076,7 +10156,7 @@ func (x *GetFullHashRequest) String() string {
 func (*GetFullHashRequest) ProtoMessage() {}
 
 func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[131]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10089,7 +10169,7 @@ func (x *GetFullHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashRequest.ProtoReflect.Descriptor instead.
 func (*GetFullHashRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{131}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *GetFullHashRequest) GetName() string {
@@ -10125,7 +10205,7 @@ type GetFullHashResponse struct {
 
 func (x *GetFullHashResponse) Reset() {
 	*x = GetFullHashResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10137,7 +10217,7 @@ func (x *GetFullHashResponse) String() string {
 func (*GetFullHashResponse) ProtoMessage() {}
 
 func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[132]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10150,7 +10230,7 @@ func (x *GetFullHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFullHashResponse.ProtoReflect.Descriptor instead.
 func (*GetFullHashResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{132}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *GetFullHashResponse) GetPending() bool {
@@ -10179,7 +10259,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10191,7 +10271,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[133]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10204,7 +10284,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{133}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -10237,7 +10317,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10249,7 +10329,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[134]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10262,7 +10342,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{134}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -10286,7 +10366,7 @@ type PrepareMoveRequest struct {
 
 func (x *PrepareMoveRequest) Reset() {
 	*x = PrepareMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10298,7 +10378,7 @@ func (x *PrepareMoveRequest) String() string {
 func (*PrepareMoveRequest) ProtoMessage() {}
 
 func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[135]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10311,7 +10391,7 @@ func (x *PrepareMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveRequest.ProtoReflect.Descriptor instead.
 func (*PrepareMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{135}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *PrepareMoveRequest) GetName() string {
@@ -10350,7 +10430,7 @@ type PrepareMoveResponse struct {
 
 func (x *PrepareMoveResponse) Reset() {
 	*x = PrepareMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10362,7 +10442,7 @@ func (x *PrepareMoveResponse) String() string {
 func (*PrepareMoveResponse) ProtoMessage() {}
 
 func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[136]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10375,7 +10455,7 @@ func (x *PrepareMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareMoveResponse.ProtoReflect.Descriptor instead.
 func (*PrepareMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{136}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
 }
 
 // A field that is not set stays as it is.
@@ -10393,7 +10473,7 @@ type SetUplinkRequest struct {
 
 func (x *SetUplinkRequest) Reset() {
 	*x = SetUplinkRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10405,7 +10485,7 @@ func (x *SetUplinkRequest) String() string {
 func (*SetUplinkRequest) ProtoMessage() {}
 
 func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[137]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10418,7 +10498,7 @@ func (x *SetUplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{137}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *SetUplinkRequest) GetSite() string {
@@ -10459,7 +10539,7 @@ type SetUplinkResponse struct {
 
 func (x *SetUplinkResponse) Reset() {
 	*x = SetUplinkResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10471,7 +10551,7 @@ func (x *SetUplinkResponse) String() string {
 func (*SetUplinkResponse) ProtoMessage() {}
 
 func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[138]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10484,7 +10564,7 @@ func (x *SetUplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{138}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *SetUplinkResponse) GetMbit() float64 {
@@ -10512,7 +10592,7 @@ type ForecastMoveRequest struct {
 
 func (x *ForecastMoveRequest) Reset() {
 	*x = ForecastMoveRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10524,7 +10604,7 @@ func (x *ForecastMoveRequest) String() string {
 func (*ForecastMoveRequest) ProtoMessage() {}
 
 func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[139]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10537,7 +10617,7 @@ func (x *ForecastMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveRequest.ProtoReflect.Descriptor instead.
 func (*ForecastMoveRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{139}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *ForecastMoveRequest) GetName() string {
@@ -10587,7 +10667,7 @@ type ForecastMoveResponse struct {
 
 func (x *ForecastMoveResponse) Reset() {
 	*x = ForecastMoveResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10599,7 +10679,7 @@ func (x *ForecastMoveResponse) String() string {
 func (*ForecastMoveResponse) ProtoMessage() {}
 
 func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[140]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10612,7 +10692,7 @@ func (x *ForecastMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForecastMoveResponse.ProtoReflect.Descriptor instead.
 func (*ForecastMoveResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{140}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *ForecastMoveResponse) GetRefusal() string {
@@ -10740,13 +10820,17 @@ type Drain struct {
 	Cautions []string `protobuf:"bytes,14,rep,name=cautions,proto3" json:"cautions,omitempty"`
 	// A plain drain was ordered after the removal. The node is still emptied, but is not locked out until its removal is ordered again.
 	RemovalOvertaken bool `protobuf:"varint,15,opt,name=removal_overtaken,json=removalOvertaken,proto3" json:"removal_overtaken,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Guests' outward flows that would end if the target stopped now. They do not keep it from being done.
+	Flows uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
+	// A node that is up has not said how many it holds.
+	FlowsUnknown  bool `protobuf:"varint,281,opt,name=flows_unknown,json=flowsUnknown,proto3" json:"flows_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10758,7 +10842,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[141]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10771,7 +10855,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{141}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *Drain) GetTarget() string {
@@ -10886,6 +10970,20 @@ func (x *Drain) GetRemovalOvertaken() bool {
 	return false
 }
 
+func (x *Drain) GetFlows() uint32 {
+	if x != nil {
+		return x.Flows
+	}
+	return 0
+}
+
+func (x *Drain) GetFlowsUnknown() bool {
+	if x != nil {
+		return x.FlowsUnknown
+	}
+	return false
+}
+
 type StartDrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site, or a node as SITE/NAME.
@@ -10901,7 +10999,7 @@ type StartDrainRequest struct {
 
 func (x *StartDrainRequest) Reset() {
 	*x = StartDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10913,7 +11011,7 @@ func (x *StartDrainRequest) String() string {
 func (*StartDrainRequest) ProtoMessage() {}
 
 func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[142]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10926,7 +11024,7 @@ func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
 func (*StartDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{142}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *StartDrainRequest) GetTarget() string {
@@ -10966,7 +11064,7 @@ type StartDrainResponse struct {
 
 func (x *StartDrainResponse) Reset() {
 	*x = StartDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10978,7 +11076,7 @@ func (x *StartDrainResponse) String() string {
 func (*StartDrainResponse) ProtoMessage() {}
 
 func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[143]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10991,7 +11089,7 @@ func (x *StartDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDrainResponse.ProtoReflect.Descriptor instead.
 func (*StartDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{143}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *StartDrainResponse) GetDrain() *Drain {
@@ -11012,7 +11110,7 @@ type EndDrainRequest struct {
 
 func (x *EndDrainRequest) Reset() {
 	*x = EndDrainRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11024,7 +11122,7 @@ func (x *EndDrainRequest) String() string {
 func (*EndDrainRequest) ProtoMessage() {}
 
 func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[144]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11037,7 +11135,7 @@ func (x *EndDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainRequest.ProtoReflect.Descriptor instead.
 func (*EndDrainRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{144}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *EndDrainRequest) GetTarget() string {
@@ -11062,7 +11160,7 @@ type EndDrainResponse struct {
 
 func (x *EndDrainResponse) Reset() {
 	*x = EndDrainResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11074,7 +11172,7 @@ func (x *EndDrainResponse) String() string {
 func (*EndDrainResponse) ProtoMessage() {}
 
 func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[145]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11087,7 +11185,7 @@ func (x *EndDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDrainResponse.ProtoReflect.Descriptor instead.
 func (*EndDrainResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{145}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
 }
 
 type ListDrainsRequest struct {
@@ -11102,7 +11200,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11114,7 +11212,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[146]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11127,7 +11225,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{146}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -11149,14 +11247,16 @@ type ListDrainsResponse struct {
 	Drains           []*Drain               `protobuf:"bytes,1,rep,name=drains,proto3" json:"drains,omitempty"`
 	UnreachableSites []string               `protobuf:"bytes,2,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
 	// How many copies of desktops' memory the site might lose if the node that takes the call stopped now.
-	UnsafeCopies  uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
+	UnsafeCopies uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
+	// How many of guests' outward flows that node holds.
+	Flows         uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11168,7 +11268,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[147]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11181,7 +11281,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{147}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -11205,6 +11305,13 @@ func (x *ListDrainsResponse) GetUnsafeCopies() uint32 {
 	return 0
 }
 
+func (x *ListDrainsResponse) GetFlows() uint32 {
+	if x != nil {
+		return x.Flows
+	}
+	return 0
+}
+
 type PauseMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
@@ -11222,7 +11329,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11234,7 +11341,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[148]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11247,7 +11354,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{148}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -11296,7 +11403,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11308,7 +11415,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[149]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11321,7 +11428,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{149}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -11354,7 +11461,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11366,7 +11473,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[150]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11379,7 +11486,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{150}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -11432,7 +11539,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11444,7 +11551,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[151]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11457,7 +11564,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{151}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
 }
 
 type AssignDesktopRequest struct {
@@ -11478,7 +11585,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11490,7 +11597,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[152]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11503,7 +11610,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{152}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -11557,7 +11664,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11569,7 +11676,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[153]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11582,7 +11689,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{153}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -11605,7 +11712,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11617,7 +11724,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[154]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11630,7 +11737,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{154}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -11670,7 +11777,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11682,7 +11789,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[155]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11695,7 +11802,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{155}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -11723,7 +11830,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11735,7 +11842,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[156]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11748,7 +11855,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{156}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -11808,7 +11915,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11820,7 +11927,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[157]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11833,7 +11940,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{157}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -11874,7 +11981,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11886,7 +11993,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[158]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11899,7 +12006,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{158}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -11919,7 +12026,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11931,7 +12038,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[159]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11944,7 +12051,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{159}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -11975,7 +12082,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11987,7 +12094,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[160]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12000,7 +12107,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{160}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -12042,7 +12149,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12054,7 +12161,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[161]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12067,7 +12174,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{161}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -12102,7 +12209,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12114,7 +12221,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[162]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12127,7 +12234,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{162}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -12193,7 +12300,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12205,7 +12312,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[163]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12218,7 +12325,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{163}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -12251,7 +12358,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12263,7 +12370,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[164]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12276,7 +12383,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{164}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -12295,7 +12402,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12307,7 +12414,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[165]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12320,7 +12427,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{165}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -12344,7 +12451,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12356,7 +12463,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[166]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12369,7 +12476,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{166}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
 }
 
 func (x *Gateway) GetNode() string {
@@ -12409,7 +12516,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12421,7 +12528,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[167]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12434,7 +12541,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{167}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -12479,7 +12586,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12491,7 +12598,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[168]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12504,7 +12611,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{168}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -12561,7 +12668,7 @@ type LostDesktop struct {
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12573,7 +12680,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[169]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12586,7 +12693,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{169}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -12680,7 +12787,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12692,7 +12799,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[170]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12705,7 +12812,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{170}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -12773,7 +12880,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12785,7 +12892,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[171]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12798,7 +12905,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{171}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -12817,7 +12924,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12829,7 +12936,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[172]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12842,7 +12949,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{172}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -12862,7 +12969,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12874,7 +12981,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[173]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12887,7 +12994,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{173}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -12910,7 +13017,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12922,7 +13029,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[174]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12935,7 +13042,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{174}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -12973,7 +13080,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12985,7 +13092,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[175]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12998,7 +13105,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{175}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -13032,7 +13139,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13044,7 +13151,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[176]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13057,7 +13164,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{176}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -13078,7 +13185,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13090,7 +13197,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[177]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13103,7 +13210,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -13130,7 +13237,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13142,7 +13249,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[178]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13155,7 +13262,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -13180,7 +13287,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13192,7 +13299,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[179]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13205,7 +13312,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{179}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
 }
 
 // What one site knows of a name.
@@ -13225,7 +13332,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13237,7 +13344,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[180]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13250,7 +13357,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{180}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -13301,7 +13408,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13313,7 +13420,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[181]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13326,7 +13433,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{181}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -13359,7 +13466,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13371,7 +13478,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[182]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13384,7 +13491,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{182}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -13404,7 +13511,7 @@ type ShareReadingsRequest struct {
 
 func (x *ShareReadingsRequest) Reset() {
 	*x = ShareReadingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13416,7 +13523,7 @@ func (x *ShareReadingsRequest) String() string {
 func (*ShareReadingsRequest) ProtoMessage() {}
 
 func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[183]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13429,7 +13536,7 @@ func (x *ShareReadingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareReadingsRequest.ProtoReflect.Descriptor instead.
 func (*ShareReadingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{183}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
 }
 
 func (x *ShareReadingsRequest) GetReadings() map[string]string {
@@ -13449,7 +13556,7 @@ type ShareReadingsResponse struct {
 
 func (x *ShareReadingsResponse) Reset() {
 	*x = ShareReadingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13461,7 +13568,7 @@ func (x *ShareReadingsResponse) String() string {
 func (*ShareReadingsResponse) ProtoMessage() {}
 
 func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[184]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13474,7 +13581,7 @@ func (x *ShareReadingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareReadingsResponse.ProtoReflect.Descriptor instead.
 func (*ShareReadingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{184}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
 }
 
 func (x *ShareReadingsResponse) GetReadings() map[string]string {
@@ -13500,7 +13607,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13512,7 +13619,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[185]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13525,7 +13632,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{185}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -13567,7 +13674,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13579,7 +13686,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[186]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[187]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13592,7 +13699,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{186}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{187}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -13620,7 +13727,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13632,7 +13739,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13645,7 +13752,7 @@ func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Holding.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Holding) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67, 0}
 }
 
 func (x *ListLayersResponse_Holding) GetNode() string {
@@ -13675,7 +13782,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13687,7 +13794,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13700,7 +13807,7 @@ func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLayersResponse_Use.ProtoReflect.Descriptor instead.
 func (*ListLayersResponse_Use) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{66, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{67, 1}
 }
 
 func (x *ListLayersResponse_Use) GetImage() *Image {
@@ -13747,7 +13854,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13759,7 +13866,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13772,7 +13879,7 @@ func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Header.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Header) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *ImportImageRequest_Header) GetName() string {
@@ -13822,7 +13929,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13834,7 +13941,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13847,7 +13954,7 @@ func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest_Extent.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest_Extent) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{73, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{74, 1}
 }
 
 func (x *ImportImageRequest_Extent) GetOffset() uint64 {
@@ -13879,7 +13986,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13891,7 +13998,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13904,7 +14011,7 @@ func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Trip.ProtoReflect.Descriptor instead.
 func (*Readiness_Trip) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 0}
 }
 
 func (x *Readiness_Trip) GetDesktop() string {
@@ -13958,7 +14065,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -13970,7 +14077,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13983,7 +14090,7 @@ func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Site.ProtoReflect.Descriptor instead.
 func (*Readiness_Site) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118, 1}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 1}
 }
 
 func (x *Readiness_Site) GetName() string {
@@ -14031,7 +14138,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14043,7 +14150,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14056,7 +14163,7 @@ func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness_Reason.ProtoReflect.Descriptor instead.
 func (*Readiness_Reason) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{118, 2}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{119, 2}
 }
 
 func (x *Readiness_Reason) GetReason() string {
@@ -14086,7 +14193,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14098,7 +14205,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14111,7 +14218,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{177, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{178, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -14254,7 +14361,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\xe5\b\n" +
+	"\x06pushed\x18\x05 \x01(\bR\x06pushed\"\x9d\t\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -14293,7 +14400,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"fails_over\x18\xdd\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tfailsOver\x12\x1b\n" +
 	"\brevision\x18\xf0\x01 \x01(\tR\brevision\x12(\n" +
 	"\x0fuser_generation\x18\xf1\x01 \x01(\x04R\x0euserGeneration\x12$\n" +
-	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\"\x8e\x01\n" +
+	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x126\n" +
+	"\n" +
+	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\"i\n" +
+	"\bHeldFlow\x12\x1a\n" +
+	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
+	"\n" +
+	"guest_port\x18\x03 \x01(\rR\tguestPort\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"\x8e\x01\n" +
 	"\bDeletion\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x124\n" +
 	"\adeleted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\adeleted\x120\n" +
@@ -15012,7 +15127,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06freeze\x18\f \x01(\v2\x19.google.protobuf.DurationR\x06freeze\x121\n" +
 	"\x06queued\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06queued\x12\x1f\n" +
 	"\vmoves_ahead\x18\x0e \x01(\rR\n" +
-	"movesAhead\"\xdb\x03\n" +
+	"movesAhead\"\x98\x04\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x120\n" +
@@ -15030,7 +15145,9 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seat\x18\f \x01(\bR\x04seat\x12\x1c\n" +
 	"\tobstacles\x18\r \x03(\tR\tobstacles\x12\x1a\n" +
 	"\bcautions\x18\x0e \x03(\tR\bcautions\x12+\n" +
-	"\x11removal_overtaken\x18\x0f \x01(\bR\x10removalOvertaken\"k\n" +
+	"\x11removal_overtaken\x18\x0f \x01(\bR\x10removalOvertaken\x12\x15\n" +
+	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\x12$\n" +
+	"\rflows_unknown\x18\x99\x02 \x01(\bR\fflowsUnknown\"k\n" +
 	"\x11StartDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1a\n" +
 	"\bremoving\x18\x02 \x01(\bR\bremoving\x12\x0e\n" +
@@ -15044,11 +15161,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\x93\x01\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xaa\x01\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
-	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\"}\n" +
+	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12\x15\n" +
+	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\"}\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +
@@ -15384,7 +15502,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 201)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 202)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -15415,531 +15533,533 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*RevokeCredentialsResponse)(nil),  // 26: driftdesk.v1.RevokeCredentialsResponse
 	(*Image)(nil),                      // 27: driftdesk.v1.Image
 	(*Desktop)(nil),                    // 28: driftdesk.v1.Desktop
-	(*Deletion)(nil),                   // 29: driftdesk.v1.Deletion
-	(*Erasure)(nil),                    // 30: driftdesk.v1.Erasure
-	(*Pin)(nil),                        // 31: driftdesk.v1.Pin
-	(*Token)(nil),                      // 32: driftdesk.v1.Token
-	(*Stall)(nil),                      // 33: driftdesk.v1.Stall
-	(*Move)(nil),                       // 34: driftdesk.v1.Move
-	(*TimeSpent)(nil),                  // 35: driftdesk.v1.TimeSpent
-	(*Round)(nil),                      // 36: driftdesk.v1.Round
-	(*ObserveSiteRequest)(nil),         // 37: driftdesk.v1.ObserveSiteRequest
-	(*ObserveSiteResponse)(nil),        // 38: driftdesk.v1.ObserveSiteResponse
-	(*LinkLoad)(nil),                   // 39: driftdesk.v1.LinkLoad
-	(*WatchSitesRequest)(nil),          // 40: driftdesk.v1.WatchSitesRequest
-	(*WatchSitesResponse)(nil),         // 41: driftdesk.v1.WatchSitesResponse
-	(*SearchDesktopsRequest)(nil),      // 42: driftdesk.v1.SearchDesktopsRequest
-	(*SearchDesktopsResponse)(nil),     // 43: driftdesk.v1.SearchDesktopsResponse
-	(*DesktopSummary)(nil),             // 44: driftdesk.v1.DesktopSummary
-	(*ListMovesRequest)(nil),           // 45: driftdesk.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),          // 46: driftdesk.v1.ListMovesResponse
-	(*Traffic)(nil),                    // 47: driftdesk.v1.Traffic
-	(*LinkUse)(nil),                    // 48: driftdesk.v1.LinkUse
-	(*ReportRushRequest)(nil),          // 49: driftdesk.v1.ReportRushRequest
-	(*ReportRushResponse)(nil),         // 50: driftdesk.v1.ReportRushResponse
-	(*MoveFigures)(nil),                // 51: driftdesk.v1.MoveFigures
-	(*Spread)(nil),                     // 52: driftdesk.v1.Spread
-	(*LinkReport)(nil),                 // 53: driftdesk.v1.LinkReport
-	(*MeasureRushRequest)(nil),         // 54: driftdesk.v1.MeasureRushRequest
-	(*MeasureRushResponse)(nil),        // 55: driftdesk.v1.MeasureRushResponse
-	(*SlowRoute)(nil),                  // 56: driftdesk.v1.SlowRoute
-	(*SiteMeasures)(nil),               // 57: driftdesk.v1.SiteMeasures
-	(*DesktopMeasures)(nil),            // 58: driftdesk.v1.DesktopMeasures
-	(*ForecastRushRequest)(nil),        // 59: driftdesk.v1.ForecastRushRequest
-	(*ForecastRushResponse)(nil),       // 60: driftdesk.v1.ForecastRushResponse
-	(*SiteForecast)(nil),               // 61: driftdesk.v1.SiteForecast
-	(*LinkDemand)(nil),                 // 62: driftdesk.v1.LinkDemand
-	(*ListStandbysRequest)(nil),        // 63: driftdesk.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),       // 64: driftdesk.v1.ListStandbysResponse
-	(*StandbyContent)(nil),             // 65: driftdesk.v1.StandbyContent
-	(*Standby)(nil),                    // 66: driftdesk.v1.Standby
-	(*GetImageSkewRequest)(nil),        // 67: driftdesk.v1.GetImageSkewRequest
-	(*GetImageSkewResponse)(nil),       // 68: driftdesk.v1.GetImageSkewResponse
-	(*ImageSkew)(nil),                  // 69: driftdesk.v1.ImageSkew
-	(*SiteSkew)(nil),                   // 70: driftdesk.v1.SiteSkew
-	(*Lack)(nil),                       // 71: driftdesk.v1.Lack
-	(*ListLayersRequest)(nil),          // 72: driftdesk.v1.ListLayersRequest
-	(*ListLayersResponse)(nil),         // 73: driftdesk.v1.ListLayersResponse
-	(*Checksums)(nil),                  // 74: driftdesk.v1.Checksums
-	(*Event)(nil),                      // 75: driftdesk.v1.Event
-	(*ListEventsRequest)(nil),          // 76: driftdesk.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),         // 77: driftdesk.v1.ListEventsResponse
-	(*StatusRequest)(nil),              // 78: driftdesk.v1.StatusRequest
-	(*StatusResponse)(nil),             // 79: driftdesk.v1.StatusResponse
-	(*ImportImageRequest)(nil),         // 80: driftdesk.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),        // 81: driftdesk.v1.ImportImageResponse
-	(*StackImageRequest)(nil),          // 82: driftdesk.v1.StackImageRequest
-	(*StackImageResponse)(nil),         // 83: driftdesk.v1.StackImageResponse
-	(*InspectImageRequest)(nil),        // 84: driftdesk.v1.InspectImageRequest
-	(*InspectImageResponse)(nil),       // 85: driftdesk.v1.InspectImageResponse
-	(*PushImageRequest)(nil),           // 86: driftdesk.v1.PushImageRequest
-	(*PushImageResponse)(nil),          // 87: driftdesk.v1.PushImageResponse
-	(*RemoveImageRequest)(nil),         // 88: driftdesk.v1.RemoveImageRequest
-	(*RemoveImageResponse)(nil),        // 89: driftdesk.v1.RemoveImageResponse
-	(*FindImageRequest)(nil),           // 90: driftdesk.v1.FindImageRequest
-	(*FindImageResponse)(nil),          // 91: driftdesk.v1.FindImageResponse
-	(*RecordImageRequest)(nil),         // 92: driftdesk.v1.RecordImageRequest
-	(*RecordImageResponse)(nil),        // 93: driftdesk.v1.RecordImageResponse
-	(*LayerCheck)(nil),                 // 94: driftdesk.v1.LayerCheck
-	(*VerifyImageRequest)(nil),         // 95: driftdesk.v1.VerifyImageRequest
-	(*VerifyImageResponse)(nil),        // 96: driftdesk.v1.VerifyImageResponse
-	(*VerifyLayersRequest)(nil),        // 97: driftdesk.v1.VerifyLayersRequest
-	(*VerifyLayersResponse)(nil),       // 98: driftdesk.v1.VerifyLayersResponse
-	(*ListImagesRequest)(nil),          // 99: driftdesk.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),         // 100: driftdesk.v1.ListImagesResponse
-	(*CreateDesktopRequest)(nil),       // 101: driftdesk.v1.CreateDesktopRequest
-	(*HoldNameRequest)(nil),            // 102: driftdesk.v1.HoldNameRequest
-	(*HoldNameResponse)(nil),           // 103: driftdesk.v1.HoldNameResponse
-	(*CreateDesktopResponse)(nil),      // 104: driftdesk.v1.CreateDesktopResponse
-	(*ListDesktopsRequest)(nil),        // 105: driftdesk.v1.ListDesktopsRequest
-	(*ListDesktopsResponse)(nil),       // 106: driftdesk.v1.ListDesktopsResponse
-	(*GetDesktopRequest)(nil),          // 107: driftdesk.v1.GetDesktopRequest
-	(*GetDesktopResponse)(nil),         // 108: driftdesk.v1.GetDesktopResponse
-	(*StartDesktopRequest)(nil),        // 109: driftdesk.v1.StartDesktopRequest
-	(*StartDesktopResponse)(nil),       // 110: driftdesk.v1.StartDesktopResponse
-	(*StopDesktopRequest)(nil),         // 111: driftdesk.v1.StopDesktopRequest
-	(*StopDesktopResponse)(nil),        // 112: driftdesk.v1.StopDesktopResponse
-	(*SetHardwareRequest)(nil),         // 113: driftdesk.v1.SetHardwareRequest
-	(*SetHardwareResponse)(nil),        // 114: driftdesk.v1.SetHardwareResponse
-	(*DeleteDesktopRequest)(nil),       // 115: driftdesk.v1.DeleteDesktopRequest
-	(*DeleteDesktopResponse)(nil),      // 116: driftdesk.v1.DeleteDesktopResponse
-	(*RestoreDesktopRequest)(nil),      // 117: driftdesk.v1.RestoreDesktopRequest
-	(*RestoreDesktopResponse)(nil),     // 118: driftdesk.v1.RestoreDesktopResponse
-	(*EraseDesktopRequest)(nil),        // 119: driftdesk.v1.EraseDesktopRequest
-	(*EraseDesktopResponse)(nil),       // 120: driftdesk.v1.EraseDesktopResponse
-	(*ListDeletedRequest)(nil),         // 121: driftdesk.v1.ListDeletedRequest
-	(*ListDeletedResponse)(nil),        // 122: driftdesk.v1.ListDeletedResponse
-	(*SetCommuteRequest)(nil),          // 123: driftdesk.v1.SetCommuteRequest
-	(*SetCommuteResponse)(nil),         // 124: driftdesk.v1.SetCommuteResponse
-	(*Readiness)(nil),                  // 125: driftdesk.v1.Readiness
-	(*SiteSilent)(nil),                 // 126: driftdesk.v1.SiteSilent
-	(*Overtaken)(nil),                  // 127: driftdesk.v1.Overtaken
-	(*GetRevisionRequest)(nil),         // 128: driftdesk.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 129: driftdesk.v1.GetRevisionResponse
-	(*ExportDiskRequest)(nil),          // 130: driftdesk.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),         // 131: driftdesk.v1.ExportDiskResponse
-	(*OpenDiskRequest)(nil),            // 132: driftdesk.v1.OpenDiskRequest
-	(*OpenDiskResponse)(nil),           // 133: driftdesk.v1.OpenDiskResponse
-	(*RequestMoveRequest)(nil),         // 134: driftdesk.v1.RequestMoveRequest
-	(*RequestMoveResponse)(nil),        // 135: driftdesk.v1.RequestMoveResponse
-	(*WatchMoveRequest)(nil),           // 136: driftdesk.v1.WatchMoveRequest
-	(*WatchMoveResponse)(nil),          // 137: driftdesk.v1.WatchMoveResponse
-	(*GetFullHashRequest)(nil),         // 138: driftdesk.v1.GetFullHashRequest
-	(*GetFullHashResponse)(nil),        // 139: driftdesk.v1.GetFullHashResponse
-	(*CancelMoveRequest)(nil),          // 140: driftdesk.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),         // 141: driftdesk.v1.CancelMoveResponse
-	(*PrepareMoveRequest)(nil),         // 142: driftdesk.v1.PrepareMoveRequest
-	(*PrepareMoveResponse)(nil),        // 143: driftdesk.v1.PrepareMoveResponse
-	(*SetUplinkRequest)(nil),           // 144: driftdesk.v1.SetUplinkRequest
-	(*SetUplinkResponse)(nil),          // 145: driftdesk.v1.SetUplinkResponse
-	(*ForecastMoveRequest)(nil),        // 146: driftdesk.v1.ForecastMoveRequest
-	(*ForecastMoveResponse)(nil),       // 147: driftdesk.v1.ForecastMoveResponse
-	(*Drain)(nil),                      // 148: driftdesk.v1.Drain
-	(*StartDrainRequest)(nil),          // 149: driftdesk.v1.StartDrainRequest
-	(*StartDrainResponse)(nil),         // 150: driftdesk.v1.StartDrainResponse
-	(*EndDrainRequest)(nil),            // 151: driftdesk.v1.EndDrainRequest
-	(*EndDrainResponse)(nil),           // 152: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 153: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 154: driftdesk.v1.ListDrainsResponse
-	(*PauseMovesRequest)(nil),          // 155: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 156: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 157: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 158: driftdesk.v1.RecordPauseResponse
-	(*AssignDesktopRequest)(nil),       // 159: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 160: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 161: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 162: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 163: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 164: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 165: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 166: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 167: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 168: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 169: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 170: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 171: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 172: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 173: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 174: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 175: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 176: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 177: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 178: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 179: driftdesk.v1.ListCheckpointsResponse
-	(*ListLostDesktopsRequest)(nil),    // 180: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 181: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 182: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 183: driftdesk.v1.RecoverDesktopResponse
-	(*Recoveries)(nil),                 // 184: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 185: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 186: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 187: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 188: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 189: driftdesk.v1.ListSightingsResponse
-	(*ShareReadingsRequest)(nil),       // 190: driftdesk.v1.ShareReadingsRequest
-	(*ShareReadingsResponse)(nil),      // 191: driftdesk.v1.ShareReadingsResponse
-	(*RecoverSiteRequest)(nil),         // 192: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 193: driftdesk.v1.RecoverSiteResponse
-	nil,                                // 194: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 195: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 196: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 197: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 198: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 199: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 200: driftdesk.v1.ImportImageRequest.Extent
-	(*Readiness_Trip)(nil),             // 201: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 202: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 203: driftdesk.v1.Readiness.Reason
-	nil,                                // 204: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	(*Recoveries_Recovery)(nil),        // 205: driftdesk.v1.Recoveries.Recovery
-	nil,                                // 206: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	nil,                                // 207: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	(*timestamppb.Timestamp)(nil),      // 208: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 209: google.protobuf.Duration
+	(*HeldFlow)(nil),                   // 29: driftdesk.v1.HeldFlow
+	(*Deletion)(nil),                   // 30: driftdesk.v1.Deletion
+	(*Erasure)(nil),                    // 31: driftdesk.v1.Erasure
+	(*Pin)(nil),                        // 32: driftdesk.v1.Pin
+	(*Token)(nil),                      // 33: driftdesk.v1.Token
+	(*Stall)(nil),                      // 34: driftdesk.v1.Stall
+	(*Move)(nil),                       // 35: driftdesk.v1.Move
+	(*TimeSpent)(nil),                  // 36: driftdesk.v1.TimeSpent
+	(*Round)(nil),                      // 37: driftdesk.v1.Round
+	(*ObserveSiteRequest)(nil),         // 38: driftdesk.v1.ObserveSiteRequest
+	(*ObserveSiteResponse)(nil),        // 39: driftdesk.v1.ObserveSiteResponse
+	(*LinkLoad)(nil),                   // 40: driftdesk.v1.LinkLoad
+	(*WatchSitesRequest)(nil),          // 41: driftdesk.v1.WatchSitesRequest
+	(*WatchSitesResponse)(nil),         // 42: driftdesk.v1.WatchSitesResponse
+	(*SearchDesktopsRequest)(nil),      // 43: driftdesk.v1.SearchDesktopsRequest
+	(*SearchDesktopsResponse)(nil),     // 44: driftdesk.v1.SearchDesktopsResponse
+	(*DesktopSummary)(nil),             // 45: driftdesk.v1.DesktopSummary
+	(*ListMovesRequest)(nil),           // 46: driftdesk.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 47: driftdesk.v1.ListMovesResponse
+	(*Traffic)(nil),                    // 48: driftdesk.v1.Traffic
+	(*LinkUse)(nil),                    // 49: driftdesk.v1.LinkUse
+	(*ReportRushRequest)(nil),          // 50: driftdesk.v1.ReportRushRequest
+	(*ReportRushResponse)(nil),         // 51: driftdesk.v1.ReportRushResponse
+	(*MoveFigures)(nil),                // 52: driftdesk.v1.MoveFigures
+	(*Spread)(nil),                     // 53: driftdesk.v1.Spread
+	(*LinkReport)(nil),                 // 54: driftdesk.v1.LinkReport
+	(*MeasureRushRequest)(nil),         // 55: driftdesk.v1.MeasureRushRequest
+	(*MeasureRushResponse)(nil),        // 56: driftdesk.v1.MeasureRushResponse
+	(*SlowRoute)(nil),                  // 57: driftdesk.v1.SlowRoute
+	(*SiteMeasures)(nil),               // 58: driftdesk.v1.SiteMeasures
+	(*DesktopMeasures)(nil),            // 59: driftdesk.v1.DesktopMeasures
+	(*ForecastRushRequest)(nil),        // 60: driftdesk.v1.ForecastRushRequest
+	(*ForecastRushResponse)(nil),       // 61: driftdesk.v1.ForecastRushResponse
+	(*SiteForecast)(nil),               // 62: driftdesk.v1.SiteForecast
+	(*LinkDemand)(nil),                 // 63: driftdesk.v1.LinkDemand
+	(*ListStandbysRequest)(nil),        // 64: driftdesk.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),       // 65: driftdesk.v1.ListStandbysResponse
+	(*StandbyContent)(nil),             // 66: driftdesk.v1.StandbyContent
+	(*Standby)(nil),                    // 67: driftdesk.v1.Standby
+	(*GetImageSkewRequest)(nil),        // 68: driftdesk.v1.GetImageSkewRequest
+	(*GetImageSkewResponse)(nil),       // 69: driftdesk.v1.GetImageSkewResponse
+	(*ImageSkew)(nil),                  // 70: driftdesk.v1.ImageSkew
+	(*SiteSkew)(nil),                   // 71: driftdesk.v1.SiteSkew
+	(*Lack)(nil),                       // 72: driftdesk.v1.Lack
+	(*ListLayersRequest)(nil),          // 73: driftdesk.v1.ListLayersRequest
+	(*ListLayersResponse)(nil),         // 74: driftdesk.v1.ListLayersResponse
+	(*Checksums)(nil),                  // 75: driftdesk.v1.Checksums
+	(*Event)(nil),                      // 76: driftdesk.v1.Event
+	(*ListEventsRequest)(nil),          // 77: driftdesk.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),         // 78: driftdesk.v1.ListEventsResponse
+	(*StatusRequest)(nil),              // 79: driftdesk.v1.StatusRequest
+	(*StatusResponse)(nil),             // 80: driftdesk.v1.StatusResponse
+	(*ImportImageRequest)(nil),         // 81: driftdesk.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),        // 82: driftdesk.v1.ImportImageResponse
+	(*StackImageRequest)(nil),          // 83: driftdesk.v1.StackImageRequest
+	(*StackImageResponse)(nil),         // 84: driftdesk.v1.StackImageResponse
+	(*InspectImageRequest)(nil),        // 85: driftdesk.v1.InspectImageRequest
+	(*InspectImageResponse)(nil),       // 86: driftdesk.v1.InspectImageResponse
+	(*PushImageRequest)(nil),           // 87: driftdesk.v1.PushImageRequest
+	(*PushImageResponse)(nil),          // 88: driftdesk.v1.PushImageResponse
+	(*RemoveImageRequest)(nil),         // 89: driftdesk.v1.RemoveImageRequest
+	(*RemoveImageResponse)(nil),        // 90: driftdesk.v1.RemoveImageResponse
+	(*FindImageRequest)(nil),           // 91: driftdesk.v1.FindImageRequest
+	(*FindImageResponse)(nil),          // 92: driftdesk.v1.FindImageResponse
+	(*RecordImageRequest)(nil),         // 93: driftdesk.v1.RecordImageRequest
+	(*RecordImageResponse)(nil),        // 94: driftdesk.v1.RecordImageResponse
+	(*LayerCheck)(nil),                 // 95: driftdesk.v1.LayerCheck
+	(*VerifyImageRequest)(nil),         // 96: driftdesk.v1.VerifyImageRequest
+	(*VerifyImageResponse)(nil),        // 97: driftdesk.v1.VerifyImageResponse
+	(*VerifyLayersRequest)(nil),        // 98: driftdesk.v1.VerifyLayersRequest
+	(*VerifyLayersResponse)(nil),       // 99: driftdesk.v1.VerifyLayersResponse
+	(*ListImagesRequest)(nil),          // 100: driftdesk.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),         // 101: driftdesk.v1.ListImagesResponse
+	(*CreateDesktopRequest)(nil),       // 102: driftdesk.v1.CreateDesktopRequest
+	(*HoldNameRequest)(nil),            // 103: driftdesk.v1.HoldNameRequest
+	(*HoldNameResponse)(nil),           // 104: driftdesk.v1.HoldNameResponse
+	(*CreateDesktopResponse)(nil),      // 105: driftdesk.v1.CreateDesktopResponse
+	(*ListDesktopsRequest)(nil),        // 106: driftdesk.v1.ListDesktopsRequest
+	(*ListDesktopsResponse)(nil),       // 107: driftdesk.v1.ListDesktopsResponse
+	(*GetDesktopRequest)(nil),          // 108: driftdesk.v1.GetDesktopRequest
+	(*GetDesktopResponse)(nil),         // 109: driftdesk.v1.GetDesktopResponse
+	(*StartDesktopRequest)(nil),        // 110: driftdesk.v1.StartDesktopRequest
+	(*StartDesktopResponse)(nil),       // 111: driftdesk.v1.StartDesktopResponse
+	(*StopDesktopRequest)(nil),         // 112: driftdesk.v1.StopDesktopRequest
+	(*StopDesktopResponse)(nil),        // 113: driftdesk.v1.StopDesktopResponse
+	(*SetHardwareRequest)(nil),         // 114: driftdesk.v1.SetHardwareRequest
+	(*SetHardwareResponse)(nil),        // 115: driftdesk.v1.SetHardwareResponse
+	(*DeleteDesktopRequest)(nil),       // 116: driftdesk.v1.DeleteDesktopRequest
+	(*DeleteDesktopResponse)(nil),      // 117: driftdesk.v1.DeleteDesktopResponse
+	(*RestoreDesktopRequest)(nil),      // 118: driftdesk.v1.RestoreDesktopRequest
+	(*RestoreDesktopResponse)(nil),     // 119: driftdesk.v1.RestoreDesktopResponse
+	(*EraseDesktopRequest)(nil),        // 120: driftdesk.v1.EraseDesktopRequest
+	(*EraseDesktopResponse)(nil),       // 121: driftdesk.v1.EraseDesktopResponse
+	(*ListDeletedRequest)(nil),         // 122: driftdesk.v1.ListDeletedRequest
+	(*ListDeletedResponse)(nil),        // 123: driftdesk.v1.ListDeletedResponse
+	(*SetCommuteRequest)(nil),          // 124: driftdesk.v1.SetCommuteRequest
+	(*SetCommuteResponse)(nil),         // 125: driftdesk.v1.SetCommuteResponse
+	(*Readiness)(nil),                  // 126: driftdesk.v1.Readiness
+	(*SiteSilent)(nil),                 // 127: driftdesk.v1.SiteSilent
+	(*Overtaken)(nil),                  // 128: driftdesk.v1.Overtaken
+	(*GetRevisionRequest)(nil),         // 129: driftdesk.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 130: driftdesk.v1.GetRevisionResponse
+	(*ExportDiskRequest)(nil),          // 131: driftdesk.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),         // 132: driftdesk.v1.ExportDiskResponse
+	(*OpenDiskRequest)(nil),            // 133: driftdesk.v1.OpenDiskRequest
+	(*OpenDiskResponse)(nil),           // 134: driftdesk.v1.OpenDiskResponse
+	(*RequestMoveRequest)(nil),         // 135: driftdesk.v1.RequestMoveRequest
+	(*RequestMoveResponse)(nil),        // 136: driftdesk.v1.RequestMoveResponse
+	(*WatchMoveRequest)(nil),           // 137: driftdesk.v1.WatchMoveRequest
+	(*WatchMoveResponse)(nil),          // 138: driftdesk.v1.WatchMoveResponse
+	(*GetFullHashRequest)(nil),         // 139: driftdesk.v1.GetFullHashRequest
+	(*GetFullHashResponse)(nil),        // 140: driftdesk.v1.GetFullHashResponse
+	(*CancelMoveRequest)(nil),          // 141: driftdesk.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),         // 142: driftdesk.v1.CancelMoveResponse
+	(*PrepareMoveRequest)(nil),         // 143: driftdesk.v1.PrepareMoveRequest
+	(*PrepareMoveResponse)(nil),        // 144: driftdesk.v1.PrepareMoveResponse
+	(*SetUplinkRequest)(nil),           // 145: driftdesk.v1.SetUplinkRequest
+	(*SetUplinkResponse)(nil),          // 146: driftdesk.v1.SetUplinkResponse
+	(*ForecastMoveRequest)(nil),        // 147: driftdesk.v1.ForecastMoveRequest
+	(*ForecastMoveResponse)(nil),       // 148: driftdesk.v1.ForecastMoveResponse
+	(*Drain)(nil),                      // 149: driftdesk.v1.Drain
+	(*StartDrainRequest)(nil),          // 150: driftdesk.v1.StartDrainRequest
+	(*StartDrainResponse)(nil),         // 151: driftdesk.v1.StartDrainResponse
+	(*EndDrainRequest)(nil),            // 152: driftdesk.v1.EndDrainRequest
+	(*EndDrainResponse)(nil),           // 153: driftdesk.v1.EndDrainResponse
+	(*ListDrainsRequest)(nil),          // 154: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 155: driftdesk.v1.ListDrainsResponse
+	(*PauseMovesRequest)(nil),          // 156: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 157: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 158: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 159: driftdesk.v1.RecordPauseResponse
+	(*AssignDesktopRequest)(nil),       // 160: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 161: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 162: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 163: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 164: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 165: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 166: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 167: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 168: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 169: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 170: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 171: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 172: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 173: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 174: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 175: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 176: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 177: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 178: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 179: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 180: driftdesk.v1.ListCheckpointsResponse
+	(*ListLostDesktopsRequest)(nil),    // 181: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 182: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 183: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 184: driftdesk.v1.RecoverDesktopResponse
+	(*Recoveries)(nil),                 // 185: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 186: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 187: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 188: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 189: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 190: driftdesk.v1.ListSightingsResponse
+	(*ShareReadingsRequest)(nil),       // 191: driftdesk.v1.ShareReadingsRequest
+	(*ShareReadingsResponse)(nil),      // 192: driftdesk.v1.ShareReadingsResponse
+	(*RecoverSiteRequest)(nil),         // 193: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 194: driftdesk.v1.RecoverSiteResponse
+	nil,                                // 195: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 196: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 197: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 198: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 199: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 200: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 201: driftdesk.v1.ImportImageRequest.Extent
+	(*Readiness_Trip)(nil),             // 202: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 203: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 204: driftdesk.v1.Readiness.Reason
+	nil,                                // 205: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	(*Recoveries_Recovery)(nil),        // 206: driftdesk.v1.Recoveries.Recovery
+	nil,                                // 207: driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	nil,                                // 208: driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	(*timestamppb.Timestamp)(nil),      // 209: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 210: google.protobuf.Duration
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	8,   // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
-	39,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
-	39,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
+	40,  // 1: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
+	40,  // 2: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	0,   // 3: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	208, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	209, // 4: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	9,   // 5: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	209, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	208, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	210, // 6: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	209, // 7: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 8: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	208, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	208, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	208, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	209, // 9: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	209, // 10: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	209, // 11: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	20,  // 12: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	20,  // 13: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	20,  // 14: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	1,   // 15: driftdesk.v1.Desktop.state:type_name -> driftdesk.v1.DesktopState
-	34,  // 16: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
-	33,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
-	32,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
-	31,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	209, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	209, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
-	29,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	208, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
-	208, // 24: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	208, // 25: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	208, // 26: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	208, // 27: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
-	2,   // 28: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	208, // 29: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	208, // 30: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	208, // 31: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	209, // 32: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	209, // 33: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
-	3,   // 34: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	208, // 35: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	208, // 36: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	209, // 37: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	209, // 38: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
-	74,  // 39: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
-	74,  // 40: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	209, // 41: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
-	36,  // 42: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
-	33,  // 43: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	209, // 44: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
-	35,  // 45: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
-	4,   // 46: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
-	209, // 47: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	209, // 48: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	209, // 49: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	209, // 50: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
-	7,   // 51: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
-	39,  // 52: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
-	39,  // 53: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
-	34,  // 54: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	194, // 55: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
-	38,  // 56: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
-	5,   // 57: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
-	44,  // 58: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
-	1,   // 59: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
-	34,  // 60: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
-	29,  // 61: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
-	208, // 62: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	208, // 63: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
-	34,  // 64: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
-	47,  // 65: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	208, // 66: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	209, // 67: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
-	48,  // 68: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
-	48,  // 69: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	209, // 70: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	208, // 71: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	208, // 72: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	208, // 73: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	208, // 74: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	209, // 75: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
-	51,  // 76: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
-	53,  // 77: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
-	34,  // 78: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	208, // 79: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	209, // 80: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
-	52,  // 81: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
-	52,  // 82: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
-	35,  // 83: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	209, // 84: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	209, // 85: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	209, // 86: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
-	51,  // 87: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
-	48,  // 88: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	208, // 89: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	209, // 90: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
-	57,  // 91: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
-	58,  // 92: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
-	56,  // 93: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	209, // 94: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
-	195, // 95: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	209, // 96: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	196, // 97: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	50,  // 98: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
-	61,  // 99: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
-	34,  // 100: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
-	62,  // 101: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
-	62,  // 102: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	208, // 103: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
-	66,  // 104: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
-	65,  // 105: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	208, // 106: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	208, // 107: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
-	69,  // 108: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
-	70,  // 109: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
-	71,  // 110: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	197, // 111: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	198, // 112: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	208, // 113: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	209, // 114: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	209, // 115: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	208, // 116: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	208, // 117: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	75,  // 118: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
-	7,   // 119: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	199, // 120: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	200, // 121: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
-	27,  // 122: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 123: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 124: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 125: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
-	27,  // 126: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
-	27,  // 127: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
-	27,  // 128: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
-	6,   // 129: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
-	94,  // 130: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 131: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
-	94,  // 132: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
-	27,  // 133: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	28,  // 134: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 135: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	32,  // 136: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	28,  // 137: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 138: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	209, // 139: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
-	28,  // 140: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 141: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	209, // 142: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
-	29,  // 143: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
-	30,  // 144: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 145: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	30,  // 146: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
-	28,  // 147: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
-	30,  // 148: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
-	209, // 149: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	209, // 150: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
-	201, // 151: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	202, // 152: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
-	34,  // 153: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 154: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
-	34,  // 155: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	209, // 156: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	209, // 157: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	209, // 158: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	208, // 159: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
-	148, // 160: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	148, // 161: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	208, // 162: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	28,  // 163: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	28,  // 164: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	32,  // 165: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	204, // 166: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	32,  // 167: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	32,  // 168: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	208, // 169: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	209, // 170: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	28,  // 171: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	209, // 172: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	32,  // 173: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	173, // 174: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	176, // 175: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	177, // 176: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	208, // 177: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	177, // 178: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	176, // 179: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	176, // 180: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	28,  // 181: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	205, // 182: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	187, // 183: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	176, // 184: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	187, // 185: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	206, // 186: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
-	207, // 187: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
-	27,  // 188: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	66,  // 189: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	203, // 190: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	176, // 191: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	28,  // 192: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	78,  // 193: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	128, // 194: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	76,  // 195: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	37,  // 196: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	40,  // 197: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	42,  // 198: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	45,  // 199: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	49,  // 200: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	54,  // 201: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	63,  // 202: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	67,  // 203: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	72,  // 204: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	80,  // 205: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	82,  // 206: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	84,  // 207: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	99,  // 208: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	86,  // 209: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	88,  // 210: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	95,  // 211: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	90,  // 212: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	92,  // 213: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	97,  // 214: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	101, // 215: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	102, // 216: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	105, // 217: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	107, // 218: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	109, // 219: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	111, // 220: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	113, // 221: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	115, // 222: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	117, // 223: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	119, // 224: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	121, // 225: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	123, // 226: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	130, // 227: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	132, // 228: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	134, // 229: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	136, // 230: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	138, // 231: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	140, // 232: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	142, // 233: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	144, // 234: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	146, // 235: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	149, // 236: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	151, // 237: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	153, // 238: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	155, // 239: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	157, // 240: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	159, // 241: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	161, // 242: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	163, // 243: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	165, // 244: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	167, // 245: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	169, // 246: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	171, // 247: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	10,  // 248: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	12,  // 249: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	14,  // 250: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	16,  // 251: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	18,  // 252: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	21,  // 253: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	23,  // 254: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	25,  // 255: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	174, // 256: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	188, // 257: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	178, // 258: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	185, // 259: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	180, // 260: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	182, // 261: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	192, // 262: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	190, // 263: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
-	59,  // 264: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	79,  // 265: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	129, // 266: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	77,  // 267: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	38,  // 268: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	41,  // 269: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	43,  // 270: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	46,  // 271: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	50,  // 272: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	55,  // 273: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	64,  // 274: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	68,  // 275: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	73,  // 276: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	81,  // 277: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	83,  // 278: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	85,  // 279: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	100, // 280: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	87,  // 281: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	89,  // 282: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	96,  // 283: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	91,  // 284: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	93,  // 285: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	98,  // 286: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	104, // 287: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	103, // 288: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	106, // 289: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	108, // 290: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	110, // 291: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	112, // 292: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	114, // 293: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	116, // 294: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	118, // 295: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	120, // 296: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	122, // 297: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	124, // 298: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	131, // 299: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	133, // 300: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	135, // 301: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	137, // 302: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	139, // 303: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	141, // 304: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	143, // 305: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	145, // 306: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	147, // 307: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	150, // 308: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	152, // 309: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	154, // 310: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	156, // 311: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	158, // 312: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	160, // 313: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	162, // 314: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	164, // 315: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	166, // 316: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	168, // 317: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	170, // 318: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	172, // 319: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	11,  // 320: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	13,  // 321: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	15,  // 322: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	17,  // 323: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	19,  // 324: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	22,  // 325: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	24,  // 326: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	26,  // 327: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	175, // 328: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	189, // 329: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	179, // 330: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	186, // 331: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	181, // 332: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	183, // 333: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	193, // 334: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	191, // 335: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
-	60,  // 336: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	265, // [265:337] is the sub-list for method output_type
-	193, // [193:265] is the sub-list for method input_type
-	193, // [193:193] is the sub-list for extension type_name
-	193, // [193:193] is the sub-list for extension extendee
-	0,   // [0:193] is the sub-list for field type_name
+	35,  // 16: driftdesk.v1.Desktop.moves:type_name -> driftdesk.v1.Move
+	34,  // 17: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
+	33,  // 18: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
+	32,  // 19: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
+	210, // 20: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	210, // 21: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	30,  // 22: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
+	209, // 23: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	29,  // 24: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
+	209, // 25: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	209, // 26: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	209, // 27: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	209, // 28: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	2,   // 29: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
+	209, // 30: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	209, // 31: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	209, // 32: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	210, // 33: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	210, // 34: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	3,   // 35: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
+	209, // 36: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	209, // 37: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	210, // 38: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	210, // 39: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	75,  // 40: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
+	75,  // 41: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
+	210, // 42: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	37,  // 43: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
+	34,  // 44: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
+	210, // 45: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	36,  // 46: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
+	4,   // 47: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
+	210, // 48: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	210, // 49: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	210, // 50: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	210, // 51: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	7,   // 52: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
+	40,  // 53: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
+	40,  // 54: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
+	35,  // 55: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
+	195, // 56: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	39,  // 57: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
+	5,   // 58: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
+	45,  // 59: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
+	1,   // 60: driftdesk.v1.DesktopSummary.state:type_name -> driftdesk.v1.DesktopState
+	35,  // 61: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
+	30,  // 62: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
+	209, // 63: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	209, // 64: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	35,  // 65: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
+	48,  // 66: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
+	209, // 67: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	210, // 68: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	49,  // 69: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
+	49,  // 70: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
+	210, // 71: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	209, // 72: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	209, // 73: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	209, // 74: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	209, // 75: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	210, // 76: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	52,  // 77: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
+	54,  // 78: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
+	35,  // 79: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
+	209, // 80: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	210, // 81: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	53,  // 82: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
+	53,  // 83: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
+	36,  // 84: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
+	210, // 85: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	210, // 86: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	210, // 87: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	52,  // 88: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
+	49,  // 89: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
+	209, // 90: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	210, // 91: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	58,  // 92: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
+	59,  // 93: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
+	57,  // 94: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
+	210, // 95: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	196, // 96: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	210, // 97: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	197, // 98: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	51,  // 99: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
+	62,  // 100: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
+	35,  // 101: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
+	63,  // 102: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
+	63,  // 103: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
+	209, // 104: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	67,  // 105: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
+	66,  // 106: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
+	209, // 107: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	209, // 108: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	70,  // 109: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
+	71,  // 110: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
+	72,  // 111: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
+	198, // 112: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	199, // 113: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	209, // 114: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	210, // 115: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	210, // 116: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	209, // 117: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	209, // 118: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	76,  // 119: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
+	7,   // 120: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
+	200, // 121: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	201, // 122: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	27,  // 123: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 124: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 125: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 126: driftdesk.v1.RemoveImageResponse.images:type_name -> driftdesk.v1.Image
+	27,  // 127: driftdesk.v1.FindImageResponse.image:type_name -> driftdesk.v1.Image
+	27,  // 128: driftdesk.v1.FindImageResponse.removed:type_name -> driftdesk.v1.Image
+	27,  // 129: driftdesk.v1.RecordImageRequest.image:type_name -> driftdesk.v1.Image
+	6,   // 130: driftdesk.v1.LayerCheck.state:type_name -> driftdesk.v1.LayerState
+	95,  // 131: driftdesk.v1.VerifyImageResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 132: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
+	95,  // 133: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
+	27,  // 134: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
+	28,  // 135: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 136: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
+	33,  // 137: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
+	28,  // 138: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 139: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	210, // 140: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	28,  // 141: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 142: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
+	210, // 143: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	30,  // 144: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
+	31,  // 145: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 146: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	31,  // 147: driftdesk.v1.EraseDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
+	28,  // 148: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
+	31,  // 149: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
+	210, // 150: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	210, // 151: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	202, // 152: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	203, // 153: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	35,  // 154: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 155: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
+	35,  // 156: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
+	210, // 157: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	210, // 158: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	210, // 159: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	209, // 160: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	149, // 161: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
+	149, // 162: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	209, // 163: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	28,  // 164: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	28,  // 165: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 166: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	205, // 167: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	33,  // 168: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	33,  // 169: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	209, // 170: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	210, // 171: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	28,  // 172: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	210, // 173: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	33,  // 174: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	174, // 175: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	177, // 176: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	178, // 177: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	209, // 178: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	178, // 179: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	177, // 180: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	177, // 181: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	28,  // 182: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	206, // 183: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	188, // 184: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	177, // 185: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	188, // 186: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	207, // 187: driftdesk.v1.ShareReadingsRequest.readings:type_name -> driftdesk.v1.ShareReadingsRequest.ReadingsEntry
+	208, // 188: driftdesk.v1.ShareReadingsResponse.readings:type_name -> driftdesk.v1.ShareReadingsResponse.ReadingsEntry
+	27,  // 189: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	67,  // 190: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	204, // 191: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	177, // 192: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	28,  // 193: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	79,  // 194: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	129, // 195: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	77,  // 196: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	38,  // 197: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	41,  // 198: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	43,  // 199: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	46,  // 200: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	50,  // 201: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	55,  // 202: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	64,  // 203: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	68,  // 204: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	73,  // 205: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	81,  // 206: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	83,  // 207: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	85,  // 208: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	100, // 209: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	87,  // 210: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	89,  // 211: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	96,  // 212: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	91,  // 213: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	93,  // 214: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	98,  // 215: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	102, // 216: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	103, // 217: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	106, // 218: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	108, // 219: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	110, // 220: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	112, // 221: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	114, // 222: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	116, // 223: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	118, // 224: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	120, // 225: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	122, // 226: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	124, // 227: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	131, // 228: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	133, // 229: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	135, // 230: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	137, // 231: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	139, // 232: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	141, // 233: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	143, // 234: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	145, // 235: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	147, // 236: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	150, // 237: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	152, // 238: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	154, // 239: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	156, // 240: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	158, // 241: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	160, // 242: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	162, // 243: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	164, // 244: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	166, // 245: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	168, // 246: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	170, // 247: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	172, // 248: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	10,  // 249: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	12,  // 250: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	14,  // 251: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	16,  // 252: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	18,  // 253: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	21,  // 254: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	23,  // 255: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	25,  // 256: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	175, // 257: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	189, // 258: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	179, // 259: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	186, // 260: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	181, // 261: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	183, // 262: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	193, // 263: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	191, // 264: driftdesk.v1.DriftdeskService.ShareReadings:input_type -> driftdesk.v1.ShareReadingsRequest
+	60,  // 265: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	80,  // 266: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	130, // 267: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	78,  // 268: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	39,  // 269: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	42,  // 270: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	44,  // 271: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	47,  // 272: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	51,  // 273: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	56,  // 274: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	65,  // 275: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	69,  // 276: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	74,  // 277: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	82,  // 278: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	84,  // 279: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	86,  // 280: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	101, // 281: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	88,  // 282: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	90,  // 283: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	97,  // 284: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	92,  // 285: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	94,  // 286: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	99,  // 287: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	105, // 288: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	104, // 289: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	107, // 290: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	109, // 291: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	111, // 292: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	113, // 293: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	115, // 294: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	117, // 295: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	119, // 296: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	121, // 297: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	123, // 298: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	125, // 299: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	132, // 300: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	134, // 301: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	136, // 302: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	138, // 303: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	140, // 304: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	142, // 305: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	144, // 306: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	146, // 307: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	148, // 308: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	151, // 309: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	153, // 310: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	155, // 311: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	157, // 312: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	159, // 313: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	161, // 314: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	163, // 315: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	165, // 316: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	167, // 317: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	169, // 318: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	171, // 319: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	173, // 320: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	11,  // 321: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	13,  // 322: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	15,  // 323: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	17,  // 324: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	19,  // 325: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	22,  // 326: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	24,  // 327: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	26,  // 328: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	176, // 329: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	190, // 330: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	180, // 331: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	187, // 332: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	182, // 333: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	184, // 334: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	194, // 335: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	192, // 336: driftdesk.v1.DriftdeskService.ShareReadings:output_type -> driftdesk.v1.ShareReadingsResponse
+	61,  // 337: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	266, // [266:338] is the sub-list for method output_type
+	194, // [194:266] is the sub-list for method input_type
+	194, // [194:194] is the sub-list for extension type_name
+	194, // [194:194] is the sub-list for extension extendee
+	0,   // [0:194] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -15947,14 +16067,14 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 	if File_driftdesk_v1_driftdesk_proto != nil {
 		return
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[44].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[54].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[73].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[45].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[55].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[74].OneofWrappers = []any{
 		(*ImportImageRequest_Header_)(nil),
 		(*ImportImageRequest_Extent_)(nil),
 		(*ImportImageRequest_End)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[121].OneofWrappers = []any{
+	file_driftdesk_v1_driftdesk_proto_msgTypes[122].OneofWrappers = []any{
 		(*GetRevisionRequest_Site)(nil),
 		(*GetRevisionRequest_EverySite)(nil),
 		(*GetRevisionRequest_DesktopName)(nil),
@@ -15962,15 +16082,15 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 		(*GetRevisionRequest_Roster)(nil),
 		(*GetRevisionRequest_Recovery)(nil),
 	}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[135].OneofWrappers = []any{}
-	file_driftdesk_v1_driftdesk_proto_msgTypes[137].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[136].OneofWrappers = []any{}
+	file_driftdesk_v1_driftdesk_proto_msgTypes[138].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   201,
+			NumMessages:   202,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

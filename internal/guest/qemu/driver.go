@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 )
@@ -28,6 +29,7 @@ const (
 
 // Options set up a Driver.
 type Options struct {
+	Node          cluster.Node
 	Dir           string // for the driver alone, and gone after a reboot
 	DiskSocket    string // the node's NBD server, where a guest's export is its ID
 	OutwardSocket string // where the node takes guests' outward connections

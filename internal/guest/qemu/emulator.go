@@ -19,8 +19,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
@@ -70,18 +68,6 @@ func (b *lastBytes) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// socketPair returns a connection, and the file of its other end.
-func socketPair() (net.Conn, *os.File, error) {
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	near := os.NewFile(uintptr(fds[0]), "qemu")
-	defer near.Close()
-	conn, err := net.FileConn(near)
-	return conn, os.NewFile(uintptr(fds[1]), "qemu"), err
-}
-
 // startEmulator starts a QEMU whose machine is stopped. It calls started before anything waits for that process.
 // QEMU dies with the calling thread, which is why that stays locked. The supervisor's end frees whatever an error leaves.
 func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pid int) error) (*emulator, error) {
@@ -93,7 +79,7 @@ func startEmulator(s spec, ram, disk, card *os.File, c *console, started func(pi
 	if err := writeSeed(filepath.Join(s.Dir, seedFile), s.Config, settings.SSHKeys); err != nil {
 		return nil, err
 	}
-	monitor, theirs, err := socketPair()
+	monitor, theirs, err := socket.Pair()
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +201,7 @@ func (e *emulator) save(d *devices) error {
 		return err
 	}
 	const name = "outgoing"
-	stream, theirs, err := socketPair()
+	stream, theirs, err := socket.Pair()
 	if err != nil {
 		return err
 	}

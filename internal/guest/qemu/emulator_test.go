@@ -15,11 +15,12 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // A save ends on QEMU's word and on nothing else, and leaves the next one nothing of its own.
 func TestASaveThatFailsLeavesNothingForTheNext(t *testing.T) {
-	ours, file, err := socketPair()
+	ours, file, err := socket.Pair()
 	require.NoError(t, err)
 	defer ours.Close()
 	theirs, err := net.FileConn(file)

@@ -22,7 +22,9 @@ type reserve struct {
 	model  model
 	clock  reading
 	locks  vnc.Locks
-	_      [page.Size - 34]byte
+	_      [6]byte
+	heldAt reading // clock, when lan last noted its holders: a supervisor of the release before changes only clock
+	_      [page.Size - 56]byte
 
 	devices  devices
 	console  transcript

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/memory"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 // A spec is what a driver tells a supervisor. Its Dir is the guest's own folder.
@@ -96,7 +97,7 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 	if v.users, err = newUsers(s, v.reserve, shell, v.wake.nudge); err != nil {
 		return nil, err
 	}
-	ours, theirs, err := socketPair()
+	ours, theirs, err := socket.Pair()
 	if err != nil {
 		return nil, err
 	}
@@ -237,6 +238,7 @@ func (v *supervisor) halt() error {
 	v.tellRestart()
 	v.reserve.clock = v.time.read(clock.Now(), time.Now())
 	v.users.lan.Drain()
+	v.reserve.heldAt = v.reserve.clock
 	v.users.console.takeBack()
 	v.users.console.listen() // so that the serial port can finish what it was sending
 	defer v.users.console.listen()

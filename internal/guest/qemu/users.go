@@ -65,7 +65,7 @@ func newUsers(s spec, r *reserve, shell *process.Shell, wake func()) (u *users, 
 	}
 	u.lan, err = lan.New(lan.Config{
 		State: &r.lan, MAC: identityOf(s.Config).mac(), Hostname: s.Config.Desktop, Search: resolve.SystemSettings().Search,
-		Guest: s.Config.ID, Daemon: s.OutwardSocket, Wake: wake,
+		Guest: s.Config.ID, Daemon: s.OutwardSocket, Node: s.Node, Wake: wake,
 	})
 	return u, err
 }
@@ -85,6 +85,9 @@ func (u *users) resume(p process.Permit) {
 		u.server = session.NewServer(p.Now, session.ServerConfig{
 			Plan: sessionPlan, Memory: u.reserve.sessions[:sessionPlan.Size()], Boot: u.reserve.booted, Epoch: p.Epoch, Handler: u, Send: u.send,
 		})
+		if u.reserve.heldAt != u.reserve.clock {
+			u.reserve.lan.ForgetHolders()
+		}
 		u.lan.Arrive()
 	}
 }
@@ -108,7 +111,7 @@ func (u *users) serve(now clock.Time) time.Duration {
 	u.screen.Sweep()
 	u.server.Step(clock.Now(), min(now.Sub(u.served), time.Second)) // for any longer, it had no lease
 	u.served = now
-	return min(wait, max(u.server.Deadline().Sub(now), 0))
+	return min(wait, max(min(u.server.Deadline(), u.lan.Deadline()).Sub(now), 0))
 }
 
 // lastWordsWithin is how long a guest that has powered off may wait for its console's readers.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 	"github.com/driftdesk/driftdesk/internal/net/resolve"
 )
 
@@ -134,7 +135,7 @@ func (s server) ask(ctx context.Context, over transport, to netip.AddrPort, ques
 		return nil
 	}
 	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { abort(socket) })()
+	defer context.AfterFunc(ctx, func() { guestnet.Abort(socket) })()
 	if over.write(socket, question) != nil {
 		return nil
 	}

@@ -2,18 +2,20 @@
 //
 // A guest has no other way out. So this is where its destinations are checked, its traffic is held to
 // the uplink's schedule, and nothing is sent for a guest that lacks its lease, whatever its own processes do.
+// The sockets go to holders, which outlive the daemon and the guest's stay, and an Exchange joins each guest to its holders.
 package outbound
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/driftdesk/driftdesk/internal/base/accept"
@@ -22,7 +24,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
-	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
 const (
@@ -30,9 +31,6 @@ const (
 
 	// lookEvery is how often a connection that is held up asks again.
 	lookEvery = 10 * time.Millisecond
-
-	// socketBuffer bounds what the kernel sends or takes without asking the schedule or the lease.
-	socketBuffer = 256 << 10
 
 	maxRequest = 512
 )
@@ -50,6 +48,7 @@ type Config struct {
 	Allow       []config.Target  // nil means the public Internet
 	NameServers []netip.AddrPort // none means the system's
 	Log         *slog.Logger
+	Exchange    *Exchange // nil means that guests have no holders
 
 	// Find returns the guest with an ID, if the node has it.
 	Find func(id string) (Guest, bool)
@@ -70,37 +69,20 @@ type Config struct {
 type server struct {
 	Config
 	complaints *rate.Limiter
-	flows      *tally
 	failed     *sync.Map // when each name server last did
+	flows      *tally
 }
 
-// A tally counts each guest's flows. Its supervisor does too, but is the first to forget one.
-type tally struct {
-	mu     sync.Mutex
-	counts map[pool]int
-}
-
-type pool struct {
-	guest string
-	kind  guestnet.Pool
-}
-
-func (t *tally) add(q guestnet.Request, change int) int {
-	p := pool{q.Guest, q.Pool()}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.counts[p] += change; t.counts[p] == 0 {
-		delete(t.counts, p)
-	}
-	return t.counts[p]
-}
-
-// Serve takes supervisors' requests, as package guestnet describes them, at a unix socket until ctx ends. Then it resets every connection.
+// Serve takes supervisors' requests, as package guestnet describes them, at a unix socket until ctx ends. Then it resets the connections that no holder has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if cfg.Allow == nil {
 		cfg.Allow = []config.Target{{Public: true}}
 	}
-	s := server{cfg, rate.NewLimiter(1, 10), &tally{counts: map[pool]int{}}, new(sync.Map)}
+	s := server{cfg, rate.NewLimiter(1, 10), new(sync.Map), new(tally)}
+	if cfg.Exchange != nil {
+		defer cfg.Exchange.workers.Wait()
+		s.adoptHolders(ctx)
+	}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -118,11 +100,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	}
 }
 
-func (s server) serve(ctx context.Context, stream *net.UnixConn) {
+func (s server) serve(serving context.Context, stream *net.UnixConn) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stream.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(serving)
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.Close() })
 	var q guestnet.Request
@@ -146,6 +128,12 @@ func (s server) serve(ctx context.Context, stream *net.UnixConn) {
 		return await(ctx, func() bool { return mayRun(g) && s.Uplink(desktop, false, size) && mayRun(g) })
 	}
 	confirm := func() error { return await(ctx, func() bool { return s.Confirm == nil || s.Confirm(ctx) }) }
+	fresh := &freshStream{UnixConn: stream, confirm: confirm}
+	if q.Line && s.Exchange != nil {
+		_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the line meets any error
+		s.serveGuest(serving, g, fresh)
+		return
+	}
 	to, err := s.destinations(ctx, q.To)
 	defer s.flows.add(q, -1)
 	if s.flows.add(q, 1) > guestnet.MaxFlows {
@@ -155,12 +143,23 @@ func (s server) serve(ctx context.Context, stream *net.UnixConn) {
 		if s.complaints.Allow() {
 			s.Log.Info("refused a guest's outward connection", "desktop", desktop, "to", q.To, "reason", err)
 		}
+		if q.Handover {
+			handOver(stream, nil)
+		}
 		return
 	}
 	if confirm() != nil || sending(0) != nil {
 		return
 	}
 	var socket net.Conn
+	if q.Handover {
+		if socket, _ = s.connect(ctx, q.UDP, to[0]); ctx.Err() == nil {
+			handOver(stream, socket)
+		} else if socket != nil {
+			guestnet.Abort(socket)
+		}
+		return
+	}
 	if q.To == nameServer {
 		socket = s.connectToNames(ctx, q.UDP, to, &workers)
 	} else {
@@ -169,10 +168,9 @@ func (s server) serve(ctx context.Context, stream *net.UnixConn) {
 	if err != nil {
 		return
 	}
-	reset := func() { abort(socket) }
+	reset := func() { guestnet.Abort(socket) }
 	defer context.AfterFunc(ctx, reset)()
 	_, _ = stream.Write(guestnet.AppendChunk(nil, nil)) // the relay meets any error
-	fresh := &freshStream{UnixConn: stream, confirm: confirm}
 	guestnet.Relay{Request: q, Socket: socket, Stream: fresh, Abort: reset, Outer: true, Sending: sending, Received: func(size int) error {
 		return await(ctx, func() bool { return s.Uplink(desktop, true, size) })
 	}}.Run()
@@ -210,23 +208,19 @@ func (s server) connect(ctx context.Context, udp bool, to netip.AddrPort) (net.C
 		network = "udp"
 	}
 	socket, err := s.Dial(ctx, network, to.String())
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		// These fail only for a socket that is closed.
-		_, _, _ = tcp.SetLinger(0), tcp.SetReadBuffer(socketBuffer), tcp.SetWriteBuffer(socketBuffer)
-		return tcpSocket{&hangup.TCP{TCPConn: tcp}}, nil
-	}
-	return socket, err
+	return guestnet.Outside(socket), err
 }
 
-// abort closes a socket so that its peer sees an error and is sent nothing more.
-func abort(socket net.Conn) {
-	if tcp, ok := socket.(tcpSocket); ok {
-		socket = tcp.TCPConn
+// handOver answers a request for a socket, which is nil if there is none, and lets go of that.
+func handOver(stream *net.UnixConn, socket net.Conn) {
+	answer := guestnet.AppendChunk(nil, nil)
+	conn, ok := socket.(syscall.Conn)
+	if !ok {
+		_, _ = stream.Write(answer) // it fails only if nobody waits for it
+		return
 	}
-	socket.Close()
+	defer guestnet.Abort(socket)
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _, _ = stream.WriteMsgUnix(answer, unix.UnixRights(int(fd)), nil) }) // likewise
+	}
 }
-
-// A tcpSocket is reset unless it is closed by this Close, so also when the daemon crashes.
-type tcpSocket struct{ *hangup.TCP }
-
-func (s tcpSocket) Close() error { return errors.Join(s.SetLinger(-1), s.TCPConn.Close()) }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+
+	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
 
 // asksForZone reports whether a question's answer may take many messages.
@@ -36,7 +38,7 @@ func (s server) transfer(ctx context.Context, servers []netip.AddrPort, question
 	defer asking.Wait()
 	defer guest.Close()
 	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { abort(socket) })()
+	defer context.AfterFunc(ctx, func() { guestnet.Abort(socket) })()
 	if tcp.write(socket, question) != nil {
 		return
 	}

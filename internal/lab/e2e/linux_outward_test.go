@@ -173,13 +173,30 @@ func TestAGuestReachesOnlyWhatItMayAndOnlyWhileItIsTheOwner(t *testing.T) {
 		require.Contains(t, run("nc "+target+" </dev/null; true"), "refused")
 	}
 
-	t.Log("a move resets a connection at both ends, although both are silent")
+	t.Log("a connection outlives a move, and a crash of the daemon at either end")
 	before := heard.Load()
-	run("( (echo hello; sleep 999) | (" + out + " >/dev/null; touch /tmp/reset) & )")
-	g.eventually(func(c *assert.CollectT) { assert.Greater(c, heard.Load(), before) })
+	run("mkfifo /tmp/say; ( (" + out + " <>/tmp/say >/tmp/echoed; touch /tmp/reset) & )")
+	echoes := func(word string) {
+		run("echo " + word + " >/tmp/say; until grep -qs " + word + " /tmp/echoed || [ -e /tmp/reset ]; do usleep 20000; done; [ ! -e /tmp/reset ]")
+	}
+	echoes("hello")
 	move(g.desktop, south)
-	run("for i in $(seq 20); do [ -e /tmp/reset ] || usleep 100000; done; [ -e /tmp/reset ]")
-	require.ErrorIs(t, <-ended, syscall.ECONNRESET)
+	echoes("moved")
+	for i, node := range []cluster.Node{host, g.host()} {
+		g.hit(g.KillDaemon, node)()
+		echoes(fmt.Sprint("back", i))
+	}
+	require.EqualValues(t, len("hello moved back0 back1 "), heard.Load()-before)
+
+	t.Log("operators see who holds it")
+	require.Regexp(t, fmt.Sprint(outsideAddress, ":", openPort, ` +tcp +\d+ +`, host), g.must("desktop", "show", g.name))
+	require.Contains(t, g.must("node", "drain", string(host), "--wait-flows", "1ms"), "would end 1 of guests' outward flows")
+	g.must("node", "undrain", string(host))
+
+	t.Log("it is reset when the node that holds it has crashed, although it is silent")
+	g.hit(g.Kill, host)()
+	run("until [ -e /tmp/reset ]; do usleep 100000; done")
+	g.whole()
 
 	// From here on the guest sends without a break, and connects again whenever it must.
 	beacon := "(while :; do (while echo beacon; do usleep 2000; done) | " + out + "; done >/dev/null 2>&1 &)"

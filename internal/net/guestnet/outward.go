@@ -15,14 +15,21 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/hangup"
 )
 
-// A guest's supervisor asks its daemon for each outward connection on a stream of its own. Its first chunk is a Request, in package wire's
-// encoding. The daemon answers with an empty chunk once it has connected, or else hangs up. Then both ends call Relay.
+// Each stream to a daemon begins with a chunk that is a Request, in package wire's encoding. The daemon grants it with an empty chunk, or else hangs up.
+// Unless the request says otherwise, both ends then call Relay. That serves the guest's name server, and all flows of a supervisor of the release before.
 
 // A Request asks a daemon to connect a guest to an address.
 type Request struct {
 	Guest string // its ID
 	UDP   bool
 	To    netip.AddrPort
+
+	// Handover asks for the socket itself, which comes with the empty chunk unless the guest may not or cannot connect.
+	// A daemon that hangs up has not decided, as when the guest has left.
+	Handover bool
+
+	// Line asks for no connection, and makes the stream a Line.
+	Line bool
 }
 
 // MaxFlows is how many flows of each Pool a guest may have at once.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -198,8 +199,8 @@ func (c *Conn) Flush() {
 	}
 }
 
-// Watch returns a Relay's Lost, which works until stop is called.
-func (c *Conn) Watch() (_ <-chan error, stop func()) {
+// Watch returns a Relay's Lost, which works until stop is called. The end of peer means that the other end has gone without a word.
+func (c *Conn) Watch(peer context.Context) (_ <-chan error, stop func()) {
 	lost := make(chan error, 1)
 	var once sync.Once
 	look := func(waiter.EventMask) {
@@ -213,7 +214,20 @@ func (c *Conn) Watch() (_ <-chan error, stop func()) {
 	entry := waiter.NewFunctionEntry(waiter.EventHUp|waiter.EventErr, look)
 	c.events.EventRegister(&entry)
 	look(0)
-	return lost, func() { c.events.EventUnregister(&entry) }
+	forget := context.AfterFunc(peer, func() {
+		if Unfinished(c.endpoint) {
+			c.endpoint.Abort()
+		}
+		look(0)
+		once.Do(func() { lost <- nil })
+	})
+	return lost, func() { forget(); c.events.EventUnregister(&entry) }
+}
+
+// Unfinished reports whether the other end of an endpoint has yet to end its data, as that of UDP never does.
+func Unfinished(e tcpip.Endpoint) bool {
+	conn, ok := e.(*tcp.Endpoint)
+	return !ok || !slices.Contains([]tcp.EndpointState{tcp.StateCloseWait, tcp.StateLastAck, tcp.StateClosing, tcp.StateTimeWait, tcp.StateClose}, conn.EndpointState())
 }
 
 // Reset ends the connection so that the other end sees an error.

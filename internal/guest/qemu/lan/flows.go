@@ -53,7 +53,7 @@ type flowTable struct {
 // outward is what a LAN knows of the guest's outward connections beside its router's stack.
 type outward struct {
 	positions map[flow]position
-	left      map[flow]position // at the guest's last node or by a client that has gone, of which it has not spoken since
+	left      map[flow]position // at the guest's last node, or by a client or a holder that has gone, of which it has not spoken since
 	probes    int
 	probed    time.Time
 }
@@ -87,11 +87,24 @@ func (l *LAN) note(all map[flow]position) {
 
 func (l *LAN) livePositions() map[flow]position {
 	live := map[flow]position{}
-	for _, f := range l.router.flows() {
-		live[f] = l.outward.positions[f]
+	add := func(f guestnet.Flow) {
+		if !f.UDP() {
+			live[connectionOf(f)] = l.outward.positions[connectionOf(f)]
+		}
+	}
+	for f := range l.router.Flows() {
+		add(f)
+	}
+	for f := range l.held.flows {
+		add(f)
 	}
 	return live
 }
+
+func connectionOf(f guestnet.Flow) flow { return flow{f.Remote, f.RemotePort, f.GuestPort} }
+
+// reset has the guest told that a connection is no more.
+func (o *outward) reset(f flow, at position) { o.left[f], o.probes, o.probed = at, 0, time.Time{} }
 
 // track follows a packet that the guest sends outwards.
 func (l *LAN) track(ip header.IPv4) {

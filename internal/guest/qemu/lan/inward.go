@@ -3,13 +3,12 @@ package lan
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // A client that goes without a word leaves the guest's programs waiting for its data. So the LAN knows the connections on which
-// a client has yet to end that, and has them reset in the same way as the outward ones that a move leaves behind.
+// a client has yet to end that, and has them reset in the same way as the outward ones whose holder has gone.
 
 // maxInward is a connection from every port of every client. The table that moves holds fewer, and the rest are noted again when they send.
 const maxInward = maxClients << 16
@@ -66,7 +65,7 @@ func (l *LAN) strand(address netip.Addr) {
 	for f, at := range l.inward {
 		if f.remote == address.As4() {
 			delete(l.inward, f)
-			l.outward.left[f], l.outward.probes, l.outward.probed = at, 0, time.Time{}
+			l.outward.reset(f, at)
 		}
 	}
 }

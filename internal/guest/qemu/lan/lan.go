@@ -1,18 +1,21 @@
 // Package lan is all that lies behind a virtual machine's network card: its users' clients, and a router.
 //
 // Clients' packets pass through untouched, and those that wait are in the guest's memory, so their connections survive a move.
-// The router answers ARP and DHCP, and ends the guest's outward connections in a stack of its own, from which the daemon
-// continues them. Those cannot follow the guest, so it is told at its new node that they have been reset.
+// The packets of each outward flow go to its holder, at the node where it was opened, and which that is lies in the guest's memory too.
+// The LAN's own router serves the subnet's addresses, and resets any connection that nobody has.
 package lan
 
 import (
 	"bytes"
 	"net"
 	"time"
+	"unsafe"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
@@ -42,6 +45,9 @@ type State struct {
 	queues [maxClients][queueSize]byte
 
 	positions [maxFlows]position // of the flows in the table
+
+	held heldState
+	_    [page.Size - unsafe.Sizeof(heldState{})%page.Size]byte
 }
 
 // Config describes a LAN.
@@ -49,9 +55,10 @@ type Config struct {
 	State    *State
 	MAC      net.HardwareAddr // the card's own, which the guest may change
 	Hostname string
-	Search   []string // domains, for short names
-	Guest    string   // the ID by which its daemon knows it
-	Daemon   string   // the socket at which that takes outward connections
+	Search   []string     // domains, for short names
+	Guest    string       // the ID by which its daemon knows it
+	Daemon   string       // the socket at which that takes outward connections
+	Node     cluster.Node // where it runs; with none it has no holders, and its flows end with a move
 
 	// Wake is called, from any goroutine, when Step has work.
 	Wake func()
@@ -61,7 +68,8 @@ type Config struct {
 type LAN struct {
 	cfg     Config
 	Card    *Card
-	router  *router
+	router  *Router
+	held    held
 	outward outward
 	knocks  knocks
 	inward  map[flow]position
@@ -80,16 +88,19 @@ func New(cfg Config) (*LAN, error) {
 	return &LAN{cfg: cfg, Card: card, router: r, outward: outward{positions: map[flow]position{}, left: map[flow]position{}}, inward: map[flow]position{}}, err
 }
 
-// Arrive is called before the guest first runs here. It resets the outward connections that the guest had at its last node.
+// Arrive is called before the guest first runs here. It tells the guest's holders, and resets the outward connections that have none.
 func (l *LAN) Arrive() {
 	l.outward.left = l.cfg.State.flows()
 	l.adoptInward()
+	l.adoptHeld()
 	l.probe(time.Now())
 }
 
 // Step passes on what the guest has sent, and what the router has for it. It reports whether it has left some for the next.
 func (l *LAN) Step() (more bool) {
+	l.hearHolders()
 	more = l.listen(maxTurn)
+	l.tellHolders(clock.Now())
 	l.probe(time.Now())
 	l.followKnocks(time.Now())
 	return l.flush() || more
@@ -109,6 +120,8 @@ func (l *LAN) Drain() {
 		continue
 	}
 	l.note(l.cfg.State.flows()) // with any that it has made since Settle
+	l.tellHolders(clock.Now())
+	l.noteHeld()
 }
 
 func (l *LAN) listen(most int) (more bool) {
@@ -148,8 +161,9 @@ func (l *LAN) route(from tcpip.LinkAddress, ip header.IPv4) {
 		l.post(header.IPv4ProtocolNumber, answerDHCP(request, l.cfg.Hostname, l.cfg.Search))
 	} else if guestnet.Addr(ip.SourceAddress()) == guestnet.Guest {
 		if l.learn(from); !l.enqueue(ip) {
-			l.track(ip)
-			l.router.put(ip)
+			if l.track(ip); !l.hold(ip) {
+				l.router.Route(ip)
+			}
 		}
 	}
 }

@@ -26,7 +26,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
 )
@@ -307,22 +306,6 @@ func TestAMoveResetsASilentConnectionThroughAFirewall(t *testing.T) {
 			require.ErrorContains(t, err, "reset")
 		})
 	}
-}
-
-func TestAnOutwardConnectionOutlivesAMove(t *testing.T) {
-	r, listener := behindServer(t)
-	conn, server := r.dial(0), accept(t, listener)
-	go func() { _, _ = io.Copy(server, server) }()
-	echo := func() error {
-		if _, err := io.WriteString(conn, "?"); err != nil {
-			return err
-		}
-		_, err := io.ReadFull(conn, make([]byte, 1))
-		return err
-	}
-	require.NoError(t, echo())
-	r.move()
-	openbug.Shows(t, "move-resets-outward-connections", func(t openbug.T) { require.NoError(t, echo()) })
 }
 
 func TestAPortCanBeUsedAgainAsSoonAsItsGuestHasResetIt(t *testing.T) {

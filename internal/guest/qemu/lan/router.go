@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -31,16 +30,31 @@ const (
 	keepAlive = time.Minute
 )
 
-// A router answers as every address outside the guest, and has the daemon continue each connection. It opens no socket to the outside itself.
-type router struct {
+// ErrUndecided makes a Router ignore a flow's first packet, which the guest will send again, where another error makes it refuse the flow.
+var ErrUndecided = errors.New("the flow cannot be opened from here just now")
+
+// A Router answers as every address outside the guest, and continues each flow on a stream for a guestnet.Relay. It opens no socket to the outside itself.
+type Router struct {
 	*guestnet.Stack
-	cfg     Config
+	open    func(guestnet.Flow) (net.Conn, error)
+	wake    func()
+	guest   context.Context // ends with Bereave
+	bereave func()
+	opening sync.Map                            // the TCP flows that have no endpoint yet
 	room    [guestnet.Pools]*semaphore.Weighted // for flows
 	putting sync.Mutex                          // see expiringFlow
 	refused sync.Map                            // the IDs of UDP flows whose first datagram is being put again, for the stack to answer as unreachable
 }
 
-func newRouter(cfg Config) (*router, error) {
+// newRouter returns a supervisor's own, whose flows its daemon continues.
+func newRouter(cfg Config) (*Router, error) {
+	return NewRouter(cfg.Wake, func(f guestnet.Flow) (net.Conn, error) {
+		return ask(cfg.Daemon, guestnet.Request{Guest: cfg.Guest, UDP: f.UDP(), To: f.To()})
+	})
+}
+
+// NewRouter calls wake when it has a packet for the guest, and open for each new flow, both from any goroutine.
+func NewRouter(wake func(), open func(guestnet.Flow) (net.Conn, error)) (*Router, error) {
 	s, err := guestnet.NewStack(guestnet.Router, routerBuffer)
 	if err != nil {
 		return nil, err
@@ -52,7 +66,8 @@ func newRouter(cfg Config) (*router, error) {
 	if err := s.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))); err != nil {
 		return nil, errors.New(err.String())
 	}
-	r := &router{Stack: s, cfg: cfg}
+	r := &Router{Stack: s, open: open, wake: wake}
+	r.guest, r.bereave = context.WithCancel(context.Background())
 	for pool := range r.room {
 		r.room[pool] = semaphore.NewWeighted(guestnet.MaxFlows)
 	}
@@ -63,10 +78,10 @@ func newRouter(cfg Config) (*router, error) {
 }
 
 // WriteNotify is called by the stack when it has a packet for the guest.
-func (r *router) WriteNotify() { r.cfg.Wake() }
+func (r *Router) WriteNotify() { r.wake() }
 
-// put drops multicasts and broadcasts, and pings for the outside, which the stack would answer itself.
-func (r *router) put(ip header.IPv4) {
+// Route takes a packet from the guest. It drops multicasts and broadcasts, and pings for the outside, which the stack would answer itself.
+func (r *Router) Route(ip header.IPv4) {
 	to := guestnet.Addr(ip.DestinationAddress())
 	if to.IsMulticast() || ip.DestinationAddress() == header.IPv4Broadcast || ip.TransportProtocol() == header.ICMPv4ProtocolNumber && to != guestnet.Router {
 		return
@@ -78,40 +93,45 @@ func (r *router) put(ip header.IPv4) {
 	r.Put(ip)
 }
 
-func (r *router) request(id stack.TransportEndpointID, udp bool) guestnet.Request {
-	return guestnet.Request{Guest: r.cfg.Guest, UDP: udp, To: netip.AddrPortFrom(guestnet.Addr(id.LocalAddress), id.LocalPort)}
+func flowOf(id stack.TransportEndpointID, protocol tcpip.TransportProtocolNumber) guestnet.Flow {
+	return guestnet.Flow{Remote: id.LocalAddress.As4(), RemotePort: id.LocalPort, GuestPort: id.RemotePort, Protocol: uint8(protocol)}
 }
 
-// ask returns a stream to the daemon once that has connected, or nil.
-func (r *router) ask(q guestnet.Request) net.Conn {
-	stream, err := socket.Dial(context.Background(), r.cfg.Daemon)
+// ask returns a stream to a daemon once that has granted the request, and io.EOF if it hangs up.
+func ask(daemon string, q guestnet.Request) (net.Conn, error) {
+	stream, err := socket.Dial(context.Background(), daemon)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	if _, err = stream.Write(guestnet.AppendChunk(nil, wire.Append(nil, q))); err == nil {
 		_, err = guestnet.ReadChunk(stream, make([]byte, guestnet.ChunkHead))
 	}
 	if err != nil {
 		stream.Close()
-		return nil
+		return nil, err
 	}
-	return stream
+	return stream, nil
 }
 
 // forwardTCP answers the guest's SYN only once the far end has answered the daemon's. It has a goroutine of its own.
-func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
-	q := r.request(syn.ID(), false)
-	var stream net.Conn
-	if room := r.room[q.Pool()]; room.TryAcquire(1) {
-		defer room.Release(1)
-		stream = r.ask(q)
-	}
-	if stream == nil {
+func (r *Router) forwardTCP(syn *tcp.ForwarderRequest) {
+	room := r.room[guestnet.Request{}.Pool()]
+	if !room.TryAcquire(1) {
 		syn.Complete(true)
+		return
+	}
+	defer room.Release(1)
+	f := flowOf(syn.ID(), tcp.ProtocolNumber)
+	r.opening.Store(f, nil)
+	stream, failure := r.open(f)
+	if failure != nil {
+		r.opening.Delete(f)
+		syn.Complete(!errors.Is(failure, ErrUndecided))
 		return
 	}
 	var events waiter.Queue
 	endpoint, err := syn.CreateEndpoint(&events)
+	r.opening.Delete(f)
 	if syn.Complete(err != nil); err != nil {
 		stream.Close()
 		return
@@ -119,14 +139,15 @@ func (r *router) forwardTCP(syn *tcp.ForwarderRequest) {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepAlive))) // which every TCP endpoint takes
 	conn := guestnet.NewConn(&events, endpoint)
-	lost, stop := conn.Watch()
+	lost, stop := conn.Watch(r.guest)
 	defer stop()
-	guestnet.Relay{Request: q, Socket: conn, Stream: stream, Abort: conn.Reset, Lost: lost}.Run()
+	guestnet.Relay{Socket: conn, Stream: stream, Abort: conn.Reset, Lost: lost}.Run()
 }
 
 // forwardUDP takes the first datagram of a flow. The stack answers one that it does not take with an ICMP error.
-func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
-	q := r.request(id, true)
+func (r *Router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuffer) (taken bool) {
+	f := flowOf(id, udp.ProtocolNumber)
+	q := guestnet.Request{UDP: true, To: f.To()}
 	room := r.room[q.Pool()]
 	if _, refused := r.refused.LoadAndDelete(id); refused || !room.TryAcquire(1) {
 		return false
@@ -141,12 +162,15 @@ func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuf
 			return
 		}
 		conn := gonet.NewUDPConn(&events, endpoint)
-		if stream := r.ask(q); stream != nil {
+		stream, failure := r.open(f)
+		if failure == nil {
 			socket := expiringFlow{conn, &r.putting, func() bool { return endpoint.Readiness(waiter.ReadableEvents) != 0 }}
 			guestnet.Relay{Request: q, Socket: socket, Stream: stream, Abort: func() { conn.Close() }}.Run()
 			return
 		}
-		conn.Close()
+		if conn.Close(); errors.Is(failure, ErrUndecided) {
+			return
+		}
 		r.refused.Store(id, nil)
 		defer r.refused.Delete(id)
 		r.Put(again.Flatten())
@@ -154,13 +178,32 @@ func (r *router) forwardUDP(id stack.TransportEndpointID, first *stack.PacketBuf
 	return true
 }
 
-// flows returns the TCP connections that the guest may believe to be open.
-func (r *router) flows() (flows []flow) {
+// Flows returns those that the guest may believe to be open.
+func (r *Router) Flows() map[guestnet.Flow]bool {
+	flows := map[guestnet.Flow]bool{}
+	for f := range r.opening.Range { // first, since they go from there to the stack
+		flows[f.(guestnet.Flow)] = true
+	}
 	for _, e := range r.RegisteredEndpoints() {
-		if e, ok := e.(*tcp.Endpoint); ok && e.EndpointState() != tcp.StateTimeWait {
-			id := e.Info().(*stack.TransportEndpointInfo).ID
-			flows = append(flows, flow{id.LocalAddress.As4(), id.LocalPort, id.RemotePort})
+		if conn, ok := e.(*tcp.Endpoint); !ok || conn.EndpointState() != tcp.StateTimeWait {
+			flows[flowAt(e)] = true
 		}
 	}
 	return flows
+}
+
+// Bereave is for a guest that has gone for good. The connections on which it had ended its data still pass that on, and the rest are returned.
+func (r *Router) Bereave() (unfinished []guestnet.Flow) {
+	for _, e := range r.RegisteredEndpoints() {
+		if guestnet.Unfinished(e.(tcpip.Endpoint)) {
+			unfinished = append(unfinished, flowAt(e))
+		}
+	}
+	r.bereave()
+	return unfinished
+}
+
+func flowAt(e stack.TransportEndpoint) guestnet.Flow {
+	info := e.(tcpip.Endpoint).Info().(*stack.TransportEndpointInfo)
+	return flowOf(info.ID, info.TransProto)
 }

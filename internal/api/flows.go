@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+)
+
+// heldElsewhere is empty unless this node runs the desktop.
+func (s *server) heldElsewhere(desktop string) (flows []*apiv1.HeldFlow) {
+	for _, f := range s.Exchange.FlowsOf(desktop) {
+		if f.Node != s.self {
+			flows = append(flows, &apiv1.HeldFlow{Protocol: prose.Either(f.UDP(), "udp", "tcp"), To: f.To().String(), GuestPort: uint32(f.GuestPort), Node: string(f.Node)})
+		}
+	}
+	return flows
+}
+
+// countFlows says how many of guests' flows the drained nodes hold. Holders outlive their daemon, so a node counts until it is gone.
+func (s *server) countFlows(ctx context.Context, drain *apiv1.Drain) error {
+	var nodes []cluster.Node
+	err := s.read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
+	weighFlows(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (uint32, error) {
+		answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
+		return answer.GetFlows(), err
+	})
+	return err
+}
+
+func mayHoldFlows(state *ledger.State, target string) (nodes []cluster.Node) {
+	for _, node := range slices.Sorted(maps.Keys(state.Nodes)) {
+		if health := state.Nodes[node].Health; health >= ledger.Up && health < ledger.Gone && (target == string(node) || target == string(state.Site)) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func weighFlows(ctx context.Context, drain *apiv1.Drain, nodes []cluster.Node, ask func(context.Context, cluster.Node) (uint32, error)) {
+	for i, r := range gather(ctx, nodes, hedgeAfter/2, ask) {
+		if drain.Flows += r.value; r.err != nil {
+			drain.FlowsUnknown = true
+			drain.Cautions = append(drain.Cautions, fmt.Sprintf("%s has not said how many of guests' outward flows would end with it", nodes[i]))
+		}
+	}
+	if drain.GetFlows() > 0 {
+		drain.Cautions = append(drain.Cautions, fmt.Sprintf("stopping it would end %d of guests' outward flows; a drain with --wait-flows waits for them", drain.GetFlows()))
+	}
+}
