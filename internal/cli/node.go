@@ -39,6 +39,6 @@ A node that has been removed or declared lost exits with 3, and need not be star
 		},
 	}
 	path = nodeFileFlag(cmd)
-	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand())
+	cmd.AddCommand(newNodeDrainCommand(), newUndrainCommand("node"), newNodeRemoveCommand(), newNodeExportCommand(), newNodeBackupCommand())
 	return cmd
 }

@@ -112,7 +112,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook) 
 	if err := n.loadAddresses(ctx); err != nil {
 		return err
 	}
-	n.reserve = reserve.New(filepath.Join(cfg.DataDir, "reserve"))
+	n.reserve = reserve.New(filepath.Join(cfg.DataDir, reserveFile))
 
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
@@ -295,7 +295,7 @@ func (n *node) open(ctx context.Context) error {
 	}
 	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
-		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, "standbys"), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
+		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, memoriesDir), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
 		FS: vfs.ForCache(handle.SlowDisk),
 		Dial: func(ctx context.Context, to cluster.Node) (net.Conn, error) {
 			return n.mail.transport.Dial(ctx, to, standby.Service)

@@ -1,13 +1,19 @@
-# A backup of running nodes restores the bare image
-
-This is open.
+# A backup of running nodes restored the bare image
 
 **Found by** a review of 044f7a6.
 
-**How it shows.** Each node's `data_dir` is copied with rsync while a desktop writes, and the site is later restored. All three replicas are damaged, and are set aside. `site recover` warns that all writes may be lost, and boots the bare image. `node export` saves only a mixture of moments.
+**How it showed.** Each node's `data_dir` was copied with rsync while a desktop wrote, and the site was later restored. All three replicas were damaged, and `site recover` booted the bare image. A copy that lacked only its last segments opened as an older store, and one that lacked all as an empty one.
 
-**Cause.** `Store.Tidy` replaces segments that the backup has listed and has yet to copy. The replicas compact in step, so all three copies have gaps. A copy that lacks only its last segments has no gap, and opens as an older store.
+**Cause.** `Store.Tidy` replaces segments that the backup has listed and has yet to copy. The replicas compact in step, so all three copies had gaps. They were set aside, and the failover chose among the empty ones that took their places.
 
-**What a fix needs.** None has been tried. A backup must see one moment of each store. A command could make one with hard links, as checkpoints do. `site recover` could also start from what the damaged copies hold.
+**Fix.**
 
-**Test.** `TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt`, on one store.
+- `node backup` opens all of a data folder's files before it copies any, and cuts each growing log at its last sync. It needs no daemon.
+- A sealed segment's summary names the next as needed, and a store that has a tag must have a segment. So a store that lacks any is damaged. The format is unchanged. Segments that 044f7a6 sealed do not name their successors.
+- A host that an operator's leave finds empty first takes what can be read of its damaged copies.
+
+**Rejected.** Hard links need a second step to leave the volume, and a killed backup would pin their space for good. Keeping replaced segments for a while, for rsync's sake, costs all that is written meanwhile, and still fails a slower backup. Creating the next segment under its own name before the seal would leave an unsealed one in the middle after a crash, which is how a mixture of two stores shows.
+
+**Cost.** A new segment takes one more sync of its folder, but appends wait for one sync fewer. A file-by-file copy during which a segment was sealed now needs `site recover`.
+
+**Test.** `TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt` and its neighbours in `internal/storage/backup`, `TestACopyThatLacksAnyOfItsSegmentsIsDamaged`, `TestASalvageBootsFromWhatADamagedCopyHolds` in the simulation, and `TestASiteIsRestoredFromBackupsOfItsRunningNodes`.

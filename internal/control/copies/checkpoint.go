@@ -319,13 +319,12 @@ func (h *Holding) spoiltStandby() bool {
 
 // emptyStandby wipes the replica (D5), and keeps the checkpoint unless that shares the damage.
 func (h *Holding) emptyStandby() {
-	r, id, dir, keptDir := h.replica, h.replicaID, h.folders.Dir(h.name, h.replicaID), h.keptDir()
+	dir, keptDir := h.folders.Dir(h.name, h.replicaID), h.keptDir()
 	var open func() (*store.Store, error)
 	if h.checkpoints.kept != nil {
 		open = h.snapshotOpener()
 	}
-	h.replica, h.unlisted, h.checkpoints, h.folders.removing[dir] = nil, false, checkpoints{}, true
-	wipe := func() error {
+	h.rework("cannot empty a damaged standby", func() error {
 		if open != nil {
 			if snapshot, err := open(); err == nil {
 				_ = snapshot.Close() // it was only read
@@ -334,18 +333,5 @@ func (h *Holding) emptyStandby() {
 			}
 		}
 		return cmp.Or(h.folders.forget(dir), store.Remove(h.folders.cfg.FS, diskDir(dir)))
-	}
-	var try func()
-	try = func() {
-		var err error
-		h.node.Loop.Go(func() { err = wipe() }, func() {
-			if err != nil {
-				h.log.Error("cannot empty a damaged standby", "error", err)
-				h.node.Loop.After(retryRemoval, try)
-				return
-			}
-			h.folders.reopen(h.name, id)
-		})
-	}
-	r.Close(try)
+	})
 }

@@ -74,15 +74,16 @@ type Folders struct {
 	cfg  Config
 
 	holdings   map[string]*Holding
-	removing   map[string]bool // folders, in which no replica opens meanwhile
-	removers   chan struct{}   // has one for each of those that is at the disk
-	tracing    map[string]bool // names for which a Trace is in flight
-	found      bool            // the daemon found a folder as it started
-	copied     []string        // those of them that the last daemon did not write
-	swept      bool            // every one of them is in use, or on its way out
-	undecided  bool            // the last sweep left some folder for the ledger's review to judge
-	sorted     bool            // none of them is still on its way
-	unlabelled []Label         // the first is being written
+	removing   map[string]bool          // folders, in which no replica opens meanwhile
+	removers   chan struct{}            // has one for each of those that is at the disk
+	tracing    map[string]bool          // names for which a Trace is in flight
+	salvaged   map[string]cluster.Epoch // folders, with the latest epoch for which they have taken what was set aside
+	found      bool                     // the daemon found a folder as it started
+	copied     []string                 // those of them that the last daemon did not write
+	swept      bool                     // every one of them is in use, or on its way out
+	undecided  bool                     // the last sweep left some folder for the ledger's review to judge
+	sorted     bool                     // none of them is still on its way
+	unlabelled []Label                  // the first is being written
 	loans      loans
 	asides     *asides
 	reaper     *reaper
@@ -90,7 +91,7 @@ type Folders struct {
 
 // Open reads the data folder. It blocks.
 func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
-	f := &Folders{node: node, port: p, cfg: cfg, holdings: map[string]*Holding{}, removing: map[string]bool{}, tracing: map[string]bool{}, loans: loans{lent: map[string]*loan{}}}
+	f := &Folders{node: node, port: p, cfg: cfg, holdings: map[string]*Holding{}, removing: map[string]bool{}, tracing: map[string]bool{}, salvaged: map[string]cluster.Epoch{}, loans: loans{lent: map[string]*loan{}}}
 	f.reaper, f.removers = newReaper(f), make(chan struct{}, maxRemoving)
 	if err := vfs.EnsureDir(cfg.FS, f.desktopsDir()); err != nil {
 		return nil, err

@@ -99,6 +99,8 @@ func (h *Holding) syncReplica() {
 	case h.replica.Damaged() && wanted && !h.unlisted: // even if it is not listed, since a listing may be on its way
 		r := h.replica
 		h.desktop.ProposeThen(ledger.Unlist{Name: h.name}, func() { h.unlisted = h.replica == r })
+	case h.salvageDue():
+		h.salvage()
 	case h.checkpoints.busy:
 	case h.replica.Damaged() || (!wanted || h.replicaID != rec.Spec.ID) && !h.desktop.Retiring():
 		r, dir, doubt := h.replica, h.folders.Dir(h.name, h.replicaID), ledger.Damaged
@@ -120,4 +122,23 @@ func (h *Holding) openReplica() {
 	h.replicaID, h.diskBytes = h.record.Spec.ID, h.record.Spec.DiskBytes
 	dir := h.folders.Dir(h.name, h.replicaID)
 	h.replica = h.desktop.OpenReplica(diskDir(dir), h.folders.spillDir(dir), h.folders.markPath(dir))
+}
+
+// rework closes the replica, repeats work on its folder off the loop until that succeeds, and opens it again.
+func (h *Holding) rework(failure string, work func() error) {
+	r, id := h.replica, h.replicaID
+	h.replica, h.unlisted, h.checkpoints, h.folders.removing[h.folders.Dir(h.name, id)] = nil, false, checkpoints{}, true
+	var try func()
+	try = func() {
+		var err error
+		h.node.Loop.Go(func() { err = work() }, func() {
+			if err != nil {
+				h.log.Error(failure, "error", err)
+				h.node.Loop.After(retryRemoval, try)
+				return
+			}
+			h.folders.reopen(h.name, id)
+		})
+	}
+	r.Close(try)
 }

@@ -127,7 +127,8 @@ func SilentAmong(state *ledger.State, members []cluster.Member) []cluster.Node {
 // damagedAside adds to the plan for a failover that some of the disks which it would boot from were begun again.
 func damagedAside(state *ledger.State, d *ledger.Desktop) string {
 	if nodes := state.KeepingAside(d.Name, d.Spec.ID); len(nodes) > 0 {
-		return fmt.Sprintf(", which may be all: the copy on %s has been set aside, so save it with 'driftdesk node export'", prose.Enumerate(nodes))
+		return fmt.Sprintf(", which may be all: the copy on %s has been set aside, so save it with 'driftdesk node export'; "+
+			"if every copy is damaged, they boot from what can be read of one, which may be a mixture of moments", prose.Enumerate(nodes))
 	}
 	return ""
 }

@@ -50,9 +50,6 @@ func (c *commit) open(r *Replica) (err error) {
 	}
 	open := store.Reopen
 	if c.first {
-		if err := store.CheckTag(r.cfg.FS, r.cfg.Dir); err != nil {
-			return err
-		}
 		open = store.Resume
 	}
 	s, err := open(r.cfg.FS, r.cfg.Dir, r.cfg.Pages)

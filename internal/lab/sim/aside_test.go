@@ -133,7 +133,6 @@ func TestADamagedLastCopyOutlastsASalvage(t *testing.T) {
 		s.staysStopped(2 * soon)
 		require.NoError(s, s.savedOn(last, s.d))
 
-		s.d.disk = newHistory() // which the operator gives up
 		s.command("a", ledger.Salvage{})
 		s.rest()
 		s.run(soon)

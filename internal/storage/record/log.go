@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
@@ -133,6 +134,20 @@ func (l *Log) Seal(summary []byte) error {
 	}
 	l.refusal = errSealed
 	return nil
+}
+
+// Rename durably gives the log another name in its folder.
+func (l *Log) Rename(path string) error {
+	if err := l.fs.Rename(l.path, path); err != nil {
+		return err
+	}
+	file, err := l.fs.Open(path) // so that its errors have the new name
+	if err != nil {
+		return err
+	}
+	err = l.file.Close()
+	l.path, l.file = path, file
+	return errors.Join(err, l.fs.SyncDir(filepath.Dir(path)))
 }
 
 // fail makes err, unless it is nil, the answer to every later change.

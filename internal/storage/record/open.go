@@ -1,8 +1,10 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -154,4 +156,18 @@ func (l *Log) rewriteNext() (Record, error) {
 		_, err = l.file.WriteAt(*buffer, l.end)
 	}
 	return r, err
+}
+
+// Synced returns a log's file as it is now, up to its last sync, and that length. It reads the same however much another process appends.
+// A sync that ends during the call can make it fail with ErrDamaged.
+func Synced(file *os.File) (io.Reader, int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	watermark, err := readPreamble(file, info.Size())
+	if err != nil {
+		return nil, 0, err
+	}
+	return io.MultiReader(bytes.NewReader(encodePreamble(watermark)), io.NewSectionReader(file, Start, watermark-Start)), watermark, nil
 }

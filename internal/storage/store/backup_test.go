@@ -1,50 +1,37 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
-	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
-// backUp copies a store's folder as rsync does: it lists the files first, and passes over those that have gone by their turn.
-func backUp(t *testing.T, from vfs.FS, afterEach func()) vfs.FS {
-	names, err := from.List(testDir)
+func TestACopyThatLacksAnyOfItsSegmentsIsDamaged(t *testing.T) {
+	files := memfs.New()
+	s, err := Resume(files, testDir, testPages)
 	require.NoError(t, err)
-	to := memfs.New()
-	require.NoError(t, to.MkdirAll(testDir))
-	for _, name := range names {
-		path := filepath.Join(testDir, name)
-		if content, err := vfs.ReadFile(from, path); !errors.Is(err, fs.ErrNotExist) {
-			require.NoError(t, err)
-			require.NoError(t, vfs.WriteFile(to, path, content))
-		}
-		afterEach()
-	}
-	return to
-}
-
-func TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt(t *testing.T) {
-	files, want := memfs.New(), state{}
-	s := openSmall(t, files)
-	for n := range page.Number(13) {
+	s.sizes = smallSizes
+	for _, n := range []page.Number{0, 1, 2, 3, 4, 5, 6, 7, 3, 4, 5, 3, 4, 5, 0, 8} {
 		put(t, s, blockOf(n, rawContent))
-		want[n] = rawContent
-	}
-	restores := func(t require.TestingT, backup vfs.FS) { want.check(t, openSmall(t, backup)) }
-	restores(t, backUp(t, files, func() {}))
-
-	live := backUp(t, files, func() {
-		for range 3 {
-			put(t, s, blockOf(3, rawContent), blockOf(4, rawContent), blockOf(5, rawContent)) // all that the second segment holds
+		require.NoError(t, s.Sync())
+		for lost := 1; lost < 1<<len(s.segments); lost++ {
+			fs := files.Clone()
+			for i, seg := range s.segments {
+				if lost>>i&1 == 1 {
+					require.NoError(t, fs.Remove(seg.path(testDir)))
+				}
+			}
+			_, whole, _ := Salvage(fs, testDir, testPages)
+			require.False(t, whole, "without %b of %d", lost, len(s.segments))
+			_, err := Resume(fs, testDir, testPages)
+			require.ErrorIs(t, err, ErrDamaged, "without %b of %d", lost, len(s.segments))
 		}
-	})
-	openbug.Shows(t, "live-backup-restores-blank-disk", func(t openbug.T) { restores(t, live) })
+	}
+	require.NoError(t, s.Close())
+	require.NoError(t, Remove(files, testDir))
+	_, err = Resume(files, testDir, testPages)
+	require.NoError(t, err, "one that was removed begins again")
 }

@@ -25,8 +25,8 @@
 // without their garbage, so a file is named by a range of numbers, and the widest
 // ranges count. A gap between them is damage. A rewritten segment lacks the blocks
 // that later ones replaced, so its head names the newest segment that it needs.
-// Losing segments after that one leaves an older state with its own stamp, as
-// losing any of a disk's recent writes would.
+// Any other summary needs the segment that follows, so the loss of the last ones is damage too.
+// That segment is made first, as the file "next", and takes its name once the summary is durable.
 package store
 
 import (

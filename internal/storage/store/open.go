@@ -20,9 +20,17 @@ func Open(fs vfs.FS, dir string, pages int) (*Store, error) {
 	return open(fs, dir, pages, true, record.Open)
 }
 
-// Resume is Open, except that what the store shows may be durable only after its first Sync.
+// Resume is Open for a replica, which has a tag. What the store shows may be durable only after its first Sync.
 func Resume(fs vfs.FS, dir string, pages int) (*Store, error) {
-	return open(fs, dir, pages, true, record.Resume)
+	tags, err := checkTags(fs, dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := open(fs, dir, pages, len(tags) == 0, record.Resume)
+	if err == nil && len(tags) != 1 {
+		retag(fs, dir, tags)
+	}
+	return s, err
 }
 
 // Reopen is Open for a store that has existed, so that one which is missing is damaged.
@@ -42,17 +50,20 @@ func open(fs vfs.FS, dir string, pages int, create bool, newest opener) (*Store,
 }
 
 func (s *Store) load(create bool, newest opener) error {
-	found, err := listSegments(s.fs, s.dir)
+	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if len(found) == 0 && create {
+	if create && len(spansOf(names)) == 0 {
 		if err := s.fs.MkdirAll(s.dir); err != nil {
 			return err
 		}
-		found = []span{{firstSegment, firstSegment}}
+		names = []string{span{firstSegment, firstSegment}.name()}
 	}
-	covered, err := s.loadSegments(found, newest)
+	covered, err := s.loadSegments(names, newest)
+	if err == nil && s.newest().needs > s.newest().last { // a crash came between the seal and the next one's name
+		err = s.startSegment()
+	}
 	if err == nil && len(covered) > 0 {
 		err = s.Sync()
 	}
@@ -71,8 +82,8 @@ func (s *Store) load(create bool, newest opener) error {
 type opener func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error)
 
 // loadSegments reads the segments that make up the store, and returns those that a rewrite has replaced.
-func (s *Store) loadSegments(found []span, open opener) (covered []span, _ error) {
-	spans, covered, err := widest(found)
+func (s *Store) loadSegments(names []string, open opener) (covered []span, _ error) {
+	spans, covered, err := widest(spansOf(names))
 	if err == nil {
 		err = s.checkCovered(spans, covered)
 	}
@@ -85,7 +96,7 @@ func (s *Store) loadSegments(found []span, open opener) (covered []span, _ error
 			return nil, err
 		}
 	}
-	return covered, s.loadNewest(newest, open)
+	return covered, s.loadNewest(newest, reach(names), open)
 }
 
 func (s *Store) loadSealed(name span, newest segmentID) (err error) {
@@ -106,14 +117,15 @@ func (s *Store) loadSealed(name span, newest segmentID) (err error) {
 	return err
 }
 
-func (s *Store) loadNewest(name span, open opener) (err error) {
+func (s *Store) loadNewest(name span, reach segmentID, open opener) (err error) {
 	seg := s.newSegment(name)
 	seg.Log, err = open(s.fs, name.path(s.dir), func(r record.Record) error {
 		h, err := decodeHead(seg.serial, r)
 		if err == nil {
-			err = s.check(h, name.last)
+			err = s.check(h, reach)
 		}
 		if err == nil {
+			seg.needs = h.needs
 			s.applyNewest(seg, h, r.End)
 		}
 		return err
@@ -159,6 +171,9 @@ func (s *Store) checkFiles() error {
 // Remove durably deletes the store in dir, which must not be open, and dir with it.
 // If it is cut short, Open finds the store whole, empty or damaged, but never older.
 func Remove(fs vfs.FS, dir string) error {
+	if err := untag(fs, dir); err != nil {
+		return err
+	}
 	spans, err := listSegments(fs, dir)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -18,7 +17,8 @@ import (
 func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages), staged: map[page.Number]stagedBlock{}}
 	s.refusal = errors.New("a salvaged store cannot be changed")
-	found, err := listSegments(fs, dir)
+	names, err := fs.List(dir)
+	found, newest := spansOf(names), reach(names)
 	if err != nil {
 		return nil, false, err
 	} else if len(found) == 0 {
@@ -28,7 +28,6 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 	unsealed := func(name span) bool { _, err := s.summaryOf(name); return err != nil }
 	whole = gap == nil && s.checkCovered(spans, covered) == nil && !slices.ContainsFunc(spans[:len(spans)-1], unsealed)
 	next, filling := firstSegment, false
-	newest := slices.MaxFunc(found, func(a, b span) int { return cmp.Compare(a.last, b.last) }).last
 	for _, name := range found {
 		if name.last < next { // a rewrite has replaced it
 			continue
@@ -55,4 +54,25 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		s.segments, next, whole = append(s.segments, seg), name.last+1, whole && sound
 	}
 	return s, whole && !filling, nil
+}
+
+// Take durably adds the pages that only the other store has, but for those that have rotted. The stamp stays as it is.
+func (s *Store) Take(other *Store) error {
+	var batch []Block
+	for n, more := other.Next(0); more; {
+		if s.Hash(n) == page.Absent {
+			blocks, _ := other.Get([]page.Number{n})
+			batch = append(batch, blocks...)
+		}
+		if n, more = other.Next(n + 1); !more || len(batch)*page.Size >= s.sizes.step {
+			if err := errors.Join(s.Append(batch, s.Stamp()), s.Sync()); err != nil {
+				return err
+			}
+			if _, err := s.Tidy(); err != nil {
+				return err
+			}
+			batch = nil
+		}
+	}
+	return nil
 }

@@ -20,7 +20,12 @@ const firstSegment segmentID = 1
 // A span names a file by the segments that it stands for.
 type span struct{ first, last segmentID }
 
-const nameFormat = "%010d-%010d.seg"
+const (
+	nameFormat = "%010d-%010d.seg"
+
+	// nextName is the file of an empty segment that is about to follow the newest.
+	nextName = "next"
+)
 
 func (s span) name() string { return fmt.Sprintf(nameFormat, s.first, s.last) }
 
@@ -37,9 +42,10 @@ type segment struct {
 	unreadable atomic.Bool // in part, so no repair is appended to it for long
 
 	// Guarded by the store's mu.
-	stamp Stamp // of its last record
-	used  int64 // bytes, without the zeros after the records
-	drops int   // entries of its summary that drop a page
+	stamp Stamp     // of its last record
+	used  int64     // bytes, without the zeros after the records
+	needs segmentID // by its last record as it was opened
+	drops int       // entries of its summary that drop a page
 }
 
 // newSegment returns a segment that has no log yet. The caller holds tidying.
@@ -76,7 +82,18 @@ func drops(entries []entry) (count int) {
 // listSegments returns the segments in dir, oldest first, and each before those that it covers.
 func listSegments(fs vfs.FS, dir string) ([]span, error) {
 	names, err := fs.List(dir)
-	var spans []span
+	return spansOf(names), err
+}
+
+// Newest returns which of a folder's names is the segment that a store appends to, if any is.
+func Newest(names []string) string {
+	if spans := spansOf(names); len(spans) > 0 {
+		return spans[len(spans)-1].name()
+	}
+	return ""
+}
+
+func spansOf(names []string) (spans []span) {
 	for _, name := range names {
 		var s span
 		if _, err := fmt.Sscanf(name, nameFormat, &s.first, &s.last); err == nil && name == s.name() && s.first <= s.last {
@@ -84,7 +101,18 @@ func listSegments(fs vfs.FS, dir string) ([]span, error) {
 		}
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
-	return spans, err
+	return spans
+}
+
+// reach returns the last segment that a head in the folder may need.
+func reach(names []string) (last segmentID) {
+	for _, s := range spansOf(names) {
+		last = max(last, s.last)
+	}
+	if slices.Contains(names, nextName) {
+		last++
+	}
+	return last
 }
 
 // widest splits a list of segments into those that make up the store, and those that a rewrite has replaced.

@@ -65,9 +65,9 @@ func (m Mark) Link(dir string) error {
 func OpenSnapshot(fs vfs.FS, dir string, pages int, end int64) (*Store, error) {
 	s := &Store{fs: fs, dir: filepath.Clean(dir), pages: pages, sizes: defaultSizes, open: map[serial]*segment{}, index: newIndex(pages)}
 	s.refusal = errors.New("a snapshot cannot be changed")
-	found, err := listSegments(fs, dir)
+	names, err := fs.List(dir)
 	if err == nil {
-		_, err = s.loadSegments(found, func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error) {
+		_, err = s.loadSegments(names, func(fs vfs.FS, path string, visit func(record.Record) error) (*record.Log, error) {
 			return record.OpenPrefix(fs, path, end, visit)
 		})
 	}

@@ -5,43 +5,59 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 )
 
-// CheckTag fails with ErrDamaged if the store in dir may have segments of another. It comes before the store is opened or created.
+// A replica's store has a tag, which is an empty file with a random name beside its folder, and is made after the first segment.
+// So one that has a tag and no segment has lost them all.
 //
-// Every store numbers its segments from 1, so a backup of one that is copied over another can add up to a third.
-// So each has a tag, which is an empty file with a random name beside dir, and such a copy leaves two. Unless some
-// segments then cover others, the backup has replaced them all, or has left one unsealed where that is damage.
-func CheckTag(fs vfs.FS, dir string) error {
-	parent, prefix := filepath.Dir(dir), "."+filepath.Base(dir)+"-"
-	found, err := listSegments(fs, dir)
+// Every store numbers its segments from 1, so a backup of one that is copied over another can add up to a third. Such a copy leaves
+// two tags. Unless some segments then cover others, the backup has replaced them all, or has left one unsealed where that is damage.
+
+func tagPrefix(dir string) string { return "." + filepath.Base(dir) + "-" }
+
+// listTags returns the paths of a store's tags.
+func listTags(fs vfs.FS, dir string) (tags []string, _ error) {
+	names, err := fs.List(filepath.Dir(dir))
 	if errors.Is(err, os.ErrNotExist) {
-		err = fs.MkdirAll(dir)
+		return nil, nil
 	}
-	if err != nil {
-		return err
+	for _, name := range names {
+		if strings.HasPrefix(name, tagPrefix(dir)) {
+			tags = append(tags, filepath.Join(filepath.Dir(dir), name))
+		}
 	}
-	names, err := fs.List(parent)
-	if err != nil {
-		return err
+	return tags, err
+}
+
+// checkTags is listTags, but fails with ErrDamaged if the store may have segments of another.
+func checkTags(fs vfs.FS, dir string) ([]string, error) {
+	tags, err := listTags(fs, dir)
+	if len(tags) > 1 {
+		found, _ := listSegments(fs, dir) // opening meets the same error
+		if _, covered, _ := widest(found); len(covered) > 0 {
+			return nil, errMixed(dir)
+		}
 	}
-	tags := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
-	if _, covered, _ := widest(found); len(tags) > 1 && len(covered) > 0 {
-		return errMixed(dir)
-	}
-	if len(tags) == 1 && len(found) > 0 {
-		return nil
-	}
-	// A store works without a tag, so neither a full disk nor a failing one is reported here.
+	return tags, err
+}
+
+// retag replaces the tags with a new one. A store works without any, so neither a full disk nor a failing one is reported here.
+func retag(fs vfs.FS, dir string, tags []string) {
 	for _, tag := range tags {
-		_ = fs.Remove(filepath.Join(parent, tag))
+		_ = fs.Remove(tag)
 	}
-	if f, err := fs.Create(filepath.Join(parent, prefix+rand.Text())); err == nil {
+	if f, err := fs.Create(filepath.Join(filepath.Dir(dir), tagPrefix(dir)+rand.Text())); err == nil {
 		_ = f.Close()
 	}
-	return nil
+}
+
+func untag(fs vfs.FS, dir string) error {
+	tags, err := listTags(fs, dir)
+	for _, tag := range tags {
+		err = errors.Join(err, fs.Remove(tag))
+	}
+	return err
 }

@@ -20,12 +20,7 @@ func TestABackupThatIsCopiedOverAnotherStoreNeverMixesWithIt(t *testing.T) {
 // copyOver copies the folders. Each write moves a store's position by step.
 func copyOver(t *testing.T, step uint64, folders ...string) {
 	const dir, pages = "desktop/disk", 24
-	open := func(fs vfs.FS) (*Store, error) {
-		if err := CheckTag(fs, dir); err != nil {
-			return nil, err
-		}
-		return Open(fs, dir, pages)
-	}
+	open := func(fs vfs.FS) (*Store, error) { return Resume(fs, dir, pages) }
 	worked := func(seed uint64) (*memfs.FS, page.Hash) {
 		fs, random := memfs.New(), rand.New(rand.NewPCG(seed, 0))
 		s, err := open(fs)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"path/filepath"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -192,28 +193,25 @@ func (s *Store) startSegment() (err error) {
 	if err := s.checkFiles(); err != nil {
 		return err
 	}
+	sealed := s.newest() // only Tidy and Close change segments
+	next := s.newSegment(span{sealed.last + 1, sealed.last + 1})
+	if next.Log, err = record.Create(s.fs, filepath.Join(s.dir, nextName)); err != nil {
+		return err
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	var sealed *segment
 	touched := distinct(s.touched)
-	h := head{stamp: s.Stamp(), entries: s.lookUp(len(touched), func(i int) page.Number { return touched[i] })}
-	if err = s.change(func(newest *segment) error { sealed = newest; return newest.Seal(h.encode()) }); err == nil {
-		err = s.follow(sealed, drops(h.entries))
+	h := head{needs: next.last, stamp: s.Stamp(), entries: s.lookUp(len(touched), func(i int) page.Number { return touched[i] })}
+	if err = s.change(func(*segment) error { return sealed.Seal(h.encode()) }); err == nil {
+		err = next.Rename(next.path(s.dir))
 	}
-	s.touched, s.refusal = nil, err // before an Append can meet the sealed segment
-	return err
-}
-
-// follow creates the segment after one that has just been sealed.
-func (s *Store) follow(sealed *segment, drops int) (err error) {
-	next := s.newSegment(span{sealed.last + 1, sealed.last + 1})
-	if next.Log, err = record.Create(s.fs, next.path(s.dir)); err != nil {
-		return err
+	if s.touched, s.refusal = nil, err; err != nil { // before an Append can meet the sealed segment
+		return errors.Join(err, next.Close())
 	}
 	s.adopt(next)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sealed.used, sealed.drops, sealed.stamp = sealed.End(), drops, s.stamp
+	sealed.used, sealed.drops, sealed.stamp = sealed.End(), drops(h.entries), s.stamp
 	s.segments = append(s.segments, next)
 	return nil
 }
