@@ -266,6 +266,9 @@ func remedy(state *ledger.State, node cluster.Node) string {
 // stuckOn says what a desktop's attempt or failover waits for, if it has one.
 func stuckOn(state *ledger.State, d *ledger.Desktop, silent silence) string {
 	switch a := d.Attempt; {
+	case recovery.Unbelieved(state, d):
+		return fmt.Sprintf("a cutover is stuck because two of its replicas may have lost the record that the desktop ran here "+
+			"(to let it go on from the moment of the pause, run 'driftdesk site recover %s')", state.Site)
 	case a.Inbound():
 		if away := recovery.SilentAmong(state, a.Replicas); len(away) > 0 {
 			return fmt.Sprintf("a cutover waits for the word of %s (%s)", enumerate(away), silent.advice(away, "to lock it out, run 'driftdesk site declare-lost NODE'"))

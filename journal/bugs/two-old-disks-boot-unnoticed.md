@@ -6,14 +6,23 @@
 
 **Cause.** Q1 accepts all three replicas in any incarnation, which is right for one bad disk. Nothing recorded that a quorum had been of that kind.
 
-**Fix.** Such a failover is recorded as `disk.doubted`, and `status` names the desktop for a day.
-After a power cut every replica is unlisted, so each now also says where its files come from. Two that are damaged, below the floor or copies raise the alarm. A copy is told by an [imprint](../marks.md) in the desktop's folder, or by a segment that is dated before its own birth, as `rsync` leaves it.
-A snapshot of a whole disk keeps all that, but not the time. So the alarm is also raised unless the three disks last ran, or last held a lease, within 20 s of each other.
+**First fix.** Each replica says where its files come from. A copy is told by an [imprint](../marks.md) in the desktop's folder, or by a segment that is dated before its own birth, as `rsync` leaves it.
+A snapshot of a whole disk keeps all that, so there was an alarm for it only if the three disks had stopped over 20 s apart.
 
-**Cost.** Two machines that restart together raise the alarm even if their disks are sound. So does a power cut while a node is down, and a site whose nodes are switched off minutes apart. One small synced file for each replica.
+**Second fix.** [Logbooks](../logbooks.md). Any node that has heard from a disk since its snapshot shows that it has gone back, and the desktop [waits for an operator](two-bad-disks-boot-anyway.md).
+That is the third node for a snapshot from before it stopped, and otherwise a fourth, or a node of another site.
 
-**Status** open: the writes are gone, but another site could be told enough to raise an alarm. A write is acknowledged on two disks, and both have lost it.
-Nor can every such boot be told from a sound one. Let node C stop, let A and B be snapshotted in that moment, write on, cut the power, and restore both. All three disks now hold just what a power cut at that moment would have left.
-So only an alarm after every power cut would cover it, and that would tell an operator nothing. It gives the event `disk.trusted`.
+**What is left** are snapshots after which no other node has heard from the two. Either they are from the last second before the two stopped, or the last three if the third stopped only then, or the two were alone: a site of three that has no other site within reach.
 
-**Test.** `TestAFailoverSaysWhenItMayHaveLostWrites` and `TestABootFromTwoRestoredDisksAfterAPowerCutRaisesAnAlarm` in `internal/lab/sim`, and `TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored` on real nodes. `TestTwoDisksThatArePutBackWhileTheThirdLagsAreNoticed` plays that history.
+**Why no design tells those from a power cut.** Let C stop, and A and B be saved. In one history the power then fails. In the other A and B first acknowledge a write, which reaches nobody else, and are then put back.
+Every disk and memory in the cluster is now the same in both. So a rule must do the same in both, and has three choices:
+
+| Choice | What it gives up |
+|---|---|
+| Boot | This bug |
+| Wait for an operator | Recovery after every plain power cut |
+| Acknowledge no write until a third node knows of it | A lone site of three would write nothing while one node is down, and any other would wait for the WAN at each write |
+
+`spec/putback.pml` finds that history with `UNHEARD=1`.
+
+**Tests.** The cases with snapshots in `TestADesktopWithTwoRestoredDisksWaitsForAnOperator`. `TestTwoSnapshotsThatNoNodeHasOutlivedAreNoticed` shows what is left.

@@ -102,7 +102,7 @@ func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 	folders, err := cfg.FS.List(f.desktopsDir())
 	f.found = len(folders) > 0
 	for _, folder := range folders {
-		if dir := path.Join(f.desktopsDir(), folder); !cfg.Intact && (copied(cfg.FS, dir) || store.Backdated(cfg.FS, diskDir(dir))) {
+		if dir := path.Join(f.desktopsDir(), folder); copied(cfg.FS, dir) || !cfg.Intact && store.Backdated(cfg.FS, diskDir(dir)) {
 			f.copied = append(f.copied, folder)
 		}
 	}

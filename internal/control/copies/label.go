@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"reflect"
+	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
@@ -64,6 +65,9 @@ func (h *Holding) syncLabel() {
 	rec := h.record
 	if h.replica == nil || !h.replica.Usable() || h.replica.Err() != nil || !h.Fits() {
 		return
+	}
+	if h.Copied() && !slices.Contains(rec.Replicas, h.node.Self) {
+		return // a new imprint would hide the restore from the next daemon (Q2)
 	}
 	l := labelOf(rec, h.label)
 	if reflect.DeepEqual(l, h.label) {

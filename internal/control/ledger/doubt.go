@@ -14,6 +14,9 @@ const (
 
 	// Doubtful means that two replicas were unlisted for some other reason.
 	Doubtful
+
+	// Attested means that two replicas' machines had restarted, and that their disks ended where other nodes last heard of them (D11).
+	Attested
 )
 
 // noteCertainty records a failover whose quorum was of unlisted replicas (Q1).

@@ -73,7 +73,8 @@ func (c LoseSilentSite) apply(t *txn) error {
 	return LoseSite{Site: c.Site}.apply(t)
 }
 
-// A Leave lets the failover of Epoch ignore Q1 and D4, and do without the disks of some nodes for as long as those are not up.
+// A Leave lets the failover of Epoch ignore Q1, Q2 and D4, and do without the disks of some nodes for as long as those are not up.
+// It lets the inbound attempt of Epoch ignore Q2.
 type Leave struct {
 	Epoch   cluster.Epoch
 	Without []cluster.Node `cbor:",omitempty"`
@@ -91,7 +92,10 @@ func (c Permit) apply(t *txn) error {
 	if err := t.errIfLate(c.Look); err != nil {
 		return err
 	}
-	t.editAll(func(d *Desktop) bool { return d.Recovering() && c.Leaves[d.Name].Epoch == d.Epoch }, func(d *Desktop) { d.Leave = c.Leaves[d.Name] })
+	t.editAll(func(d *Desktop) bool {
+		epoch := c.Leaves[d.Name].Epoch
+		return d.Recovering() && epoch == d.Epoch || t.Version >= Version5 && d.Attempt.Inbound() && epoch == d.Attempt.Epoch
+	}, func(d *Desktop) { d.Leave = c.Leaves[d.Name] })
 	return nil
 }
 

@@ -22,13 +22,14 @@ type Repairs struct {
 	repairs []repair
 }
 
-// A repair frees a desktop's failover, or its disk from a rotten block, or reports it as lost.
+// A repair frees a desktop's failover or cutover, or its disk from a rotten block, or reports it as lost.
 type repair struct {
 	desktop   *ledger.Desktop
 	statement string
 	risks     Risks
 	without   []cluster.Node
 	diskless  bool
+	arriving  bool
 }
 
 // PlanRepairs finds the desktops that are stuck, in a state at the moment of the look. It is told for how long each one's failover has lasted.
@@ -53,6 +54,10 @@ func PlanRepairs(state *ledger.State, look ledger.Look, unsettled func(name stri
 			r.statement = fmt.Sprintf("these boot from the newest disk on %s, and lose any acknowledged write that it lacks", prose.Enumerate(left))
 			r.statement += damagedAside(state, d)
 			r.risks.Add(RiskWrites, d.Spec.ID)
+		case Unbelieved(state, d) && unsettled(d.Name) > StuckAfter:
+			r.statement = "these cutovers are settled by the disks that are left, so the desktops may go on from the moment of the pause, without what they did here"
+			r.risks.Add(RiskWrites, d.Spec.ID)
+			r.arriving = true
 		case d.Rotten() && !d.Recovering():
 			r.statement = fmt.Sprintf("block %d of these takes the newest version on another node that answers, or else the image's, and may lose acknowledged writes", d.Rot.Number)
 			r.risks.Add("block", d.Rot.Number, d.Spec.ID)
@@ -99,6 +104,8 @@ func (p *Repairs) Steps(accepted Risks) (steps []Step, consequences []string) {
 			continue
 		case r.diskless:
 			steps = append(steps, Step{d, ledger.Disown{Name: d.Name, Epoch: d.Epoch}})
+		case r.arriving:
+			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Attempt.Epoch}
 		case d.Recovering():
 			permit.Leaves[d.Name] = ledger.Leave{Epoch: d.Epoch, Without: r.without}
 		default:
@@ -115,6 +122,12 @@ func (p *Repairs) Steps(accepted Risks) (steps []Step, consequences []string) {
 // WithoutAnyDisk says how to go on without replicas that are all silent.
 func WithoutAnyDisk(state *ledger.State) string {
 	return fmt.Sprintf("to boot from a checkpoint instead, run 'driftdesk site declare-lost NODE' for each, and then 'driftdesk site recover %s'", state.Site)
+}
+
+// Unbelieved reports whether an inbound attempt's replicas can all answer, and two of them may have lost an OPEN (Q2).
+func Unbelieved(state *ledger.State, d *ledger.Desktop) bool {
+	a := d.Attempt
+	return state.Version >= ledger.Version5 && a.Inbound() && len(SilentAmong(state, a.Replicas)) == 0 && len(slices.DeleteFunc(slices.Clone(a.Replicas), state.Live)) >= 2
 }
 
 // SilentAmong returns the members' nodes that are not up and may yet be, sorted.

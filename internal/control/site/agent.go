@@ -24,6 +24,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
 	"github.com/driftdesk/driftdesk/internal/control/port"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
@@ -46,6 +47,7 @@ type Agent struct {
 	guard   *access.Guard
 	voucher *vouch.Voucher
 	folders *copies.Folders
+	logbook *logbook.Book
 	member  *consensus.Member
 	ledger  *ledger.Ledger
 	joined  uint64     // the index at which this daemon joined; it does nothing before
@@ -125,7 +127,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.ran = lastRan(cfg)
+	a.ran, a.logbook = lastRan(cfg), logbook.Open(a.node, cfg.LedgerFS, cfg.Dir, a.filled)
 	a.member, err = consensus.Open(consensus.Config{
 		Self: cfg.Self.Node, Cluster: cfg.Cluster, Site: a.group(), Loop: cmp.Or(cfg.LeaseLoop, cfg.Loop), Rand: cfg.Rand, Log: cfg.Log, Send: a.Send,
 		FS: cfg.LedgerFS, Path: LedgerPath(cfg.Dir), Machine: a.ledger, Scratch: func() consensus.Machine { return a.scratch() }, Intact: cfg.Intact, SnapshotEvery: cfg.SnapshotEvery,
@@ -221,6 +223,7 @@ func (a *Agent) changed(names []string) {
 		names = slices.Concat(a.ledger.Names(), slices.Sorted(maps.Keys(a.ledger.Claims)))
 		defer a.leased(a.lease)
 	}
+	a.logbook.Follow()
 	for _, name := range names {
 		record := a.ledger.Desktop(name)
 		if a.desktops[name] != nil || slices.Contains(record.Copies(), a.cfg.Self.Node) {

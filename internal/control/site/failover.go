@@ -46,36 +46,64 @@ type failover struct {
 	heard, readAt chimes
 }
 
-func readOf(rec *ledger.Desktop) Read { return Read{rec.Name, rec.Epoch, rec.Unlistings} }
+// readOf returns what a failover asks, or an inbound attempt whose quorum of NOs is of unlisted replicas.
+func readOf(rec *ledger.Desktop) Read {
+	if rec.Attempt.Inbound() {
+		return Read{rec.Name, rec.Attempt.Epoch, rec.Unlistings}
+	}
+	return Read{rec.Name, rec.Epoch, rec.Unlistings}
+}
+
+// replicasRead returns whom it asks.
+func replicasRead(rec *ledger.Desktop) []cluster.Member {
+	if rec.Attempt.Inbound() {
+		return rec.Attempt.Replicas
+	}
+	return rec.Replicas
+}
+
+func (r Read) current(rec *ledger.Desktop) bool {
+	return (rec.Recovering() || rec.Attempt.Inbound()) && readOf(rec) == r
+}
 
 func (a *Agent) read(from cluster.Node, r Read) {
 	d := a.desktops[r.Desktop]
-	if d != nil && d.record.Recovering() && readOf(d.record) == r && d.held.Replica() != nil && d.held.Replica().Idle() && d.held.ID() == d.record.Spec.ID {
+	if d == nil || !r.current(d.record) || d.held.Replica() == nil || !d.held.Replica().Idle() || d.held.ID() != d.record.Spec.ID {
+		return
+	}
+	if replicas := replicasRead(d.record); slices.Contains(replicas, a.cfg.Self) || count(replicas, a.ledger.Live) >= len(replicas)-1 || a.logbook.Recall() {
 		stamp := d.held.Replica().Stamp()
-		a.Send(from, Reading{r, stamp.Position, stamp.Branch, d.provenance(), a.now(), a.chime().Steady, a.chimesOf(d.record.Replicas)})
+		a.Send(from, Reading{r, stamp.Position, stamp.Branch, d.provenance(), a.now(), a.chime().Steady, a.chimesOf(replicas)})
 	}
 }
 
 func (e *task) poll() {
+	e.readReplicas()
+	e.assign()
+	e.alarm.In(port.Repeat)
+}
+
+// readReplicas asks those that have yet to answer.
+func (e *task) readReplicas() {
 	f := &e.failover
 	if f.read != readOf(e.record) {
 		*f = failover{read: readOf(e.record), began: e.agent.now(), positions: map[cluster.Member]store.Position{}, provenances: map[cluster.Node]Provenance{}, strays: map[cluster.Node]bool{}, heard: chimes{}, readAt: chimes{}}
 	}
-	for _, r := range e.record.Replicas {
+	for _, r := range replicasRead(e.record) {
 		m := e.agent.ledger.Member(r.Node)
 		if _, answered := f.positions[m]; !answered && e.agent.ledger.Live(m) {
 			e.agent.Send(r.Node, f.read)
 		}
 	}
-	e.assign()
-	e.alarm.In(port.Repeat)
 }
 
 func (a *Agent) readingCame(from cluster.Member, r Reading) {
-	if e := a.tasks[r.Desktop]; e != nil && e.record.Recovering() && e.failover.read == r.Read && readOf(e.record) == r.Read {
+	if e := a.tasks[r.Desktop]; e != nil && e.failover.read == r.Read && r.current(e.record) {
 		e.failover.note(from, r)
 		e.failover.strays[from.Node] = e.agent.ledger.Disowns(e.record, r.Position.Term, r.Branch)
-		e.assign()
+		if e.record.Recovering() {
+			e.assign()
+		}
 	}
 }
 
@@ -123,7 +151,8 @@ func (e *task) assign() {
 	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(room(a), room(b)))
 	})
-	if e.agent.ledger.MaySalvage(rec, heard) || handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 {
+	whole := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
+	if whole || e.agent.ledger.MaySalvage(rec, heard) {
 		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
 			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best]})
@@ -153,46 +182,4 @@ func (f *failover) discountStray(rec *ledger.Desktop, answered []cluster.Member)
 			f.positions[m] = store.Position{}
 		}
 	}
-}
-
-// readSpoiled reports whether a replica has been read, and shows that it has gone back.
-func (e *task) readSpoiled(m cluster.Member) bool {
-	now := e.agent.ledger.Member(m.Node)
-	p, read := e.failover.positions[now]
-	return read && now != m && (m.Incarnation == 0 || p.Compare(e.record.Floor) < 0 || e.failover.provenances[m.Node].Copied)
-}
-
-// copies counts the replicas that have come back as copies of their files.
-func (e *task) copies() (count int) {
-	for _, m := range e.record.Replicas {
-		if e.agent.ledger.Member(m.Node) != m && e.failover.provenances[m.Node].Copied {
-			count++
-		}
-	}
-	return count
-}
-
-// certainty judges the replicas that have been read.
-func (e *task) certainty() ledger.Certainty {
-	rec := e.record
-	var listed, spoiled int
-	var sound []Provenance
-	for _, m := range rec.Replicas {
-		_, read := e.failover.positions[e.agent.ledger.Member(m.Node)]
-		switch {
-		case read && e.agent.ledger.Member(m.Node) == m:
-			listed++
-		case !read || e.readSpoiled(m):
-			spoiled++
-		default:
-			sound = append(sound, e.failover.provenances[m.Node])
-		}
-	}
-	switch {
-	case listed >= len(rec.Replicas)-1 && listed > 0 || rec.Floor == store.Position{}: // the second has acknowledged no write
-		return ledger.Sure
-	case listed == 0 && spoiled < 2 && onePowerCut(sound):
-		return ledger.Trusting
-	}
-	return ledger.Doubtful
 }

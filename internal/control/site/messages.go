@@ -9,6 +9,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 	"github.com/driftdesk/driftdesk/internal/net/wan"
@@ -25,6 +26,8 @@ var Messages = wire.NewUnion(map[byte]any{
 	25: handoff.Ready{}, 26: handoff.Release{}, 27: handoff.Open{}, 28: handoff.Opened{}, 29: handoff.No{},
 	30: handoff.Poll{}, 31: handoff.Vote{}, 32: handoff.Inquiry{}, 33: handoff.Verdict{}, 34: handoff.Closed{}, 35: Mismatch{}, 36: MismatchHeard{},
 	37: handoff.Doubt{}, 38: handoff.Cede{},
+
+	120: logbook.Entered{}, 121: logbook.Recall{}, 122: logbook.Recalled{},
 
 	150: AskMatch{}, 151: Matched{},
 

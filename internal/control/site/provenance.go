@@ -7,10 +7,13 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
 // After a power cut no replica is listed, and two that were restored could hide acknowledged writes.
-// So each says what its node can tell of where its files come from, and a failover raises an alarm unless that is all as a power cut leaves it.
+// So each says what its node can tell of where its files come from.
 
 // oneMoment is the most by which the dates of one power cut differ between nodes.
 const oneMoment = 20 * time.Second
@@ -21,6 +24,8 @@ type Provenance struct {
 
 	// When, according to this disk, the node last held its lease, and last ran. Either is zero if it is not known.
 	Leased, Ran time.Time `cbor:",omitzero"`
+
+	Logbook logbook.Account `cbor:",omitzero"`
 }
 
 // lastRan returns the date at which an earlier daemon last wrote to the disk, or zero. It blocks.
@@ -32,7 +37,18 @@ func lastRan(cfg Config) time.Time {
 }
 
 func (d *desktop) provenance() Provenance {
-	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran}
+	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran, d.agent.logbook.Account(replicasRead(d.record))}
+}
+
+// filled reports whether each replica that this node is listed for has synced a position.
+func (a *Agent) filled() bool {
+	for _, d := range a.desktops {
+		if r := d.held.Replica(); d.record.Presence == ledger.Resident && slices.Contains(d.record.Replicas, a.cfg.Self) &&
+			(r == nil || !d.held.Fits() || r.Resuming() || r.Stamp().Position == store.Position{}) {
+			return false
+		}
+	}
+	return true
 }
 
 // onePowerCut reports whether the disks all stopped at one moment. Restored ones stop at their backup's, and one that lags at an earlier one.

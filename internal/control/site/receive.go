@@ -6,6 +6,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/vouch"
 )
@@ -43,6 +44,8 @@ func (a *Agent) Receive(from cluster.Member, msg any) {
 		if local && a.member.Predates(msg) {
 			a.standing.Outlived(from.Node)
 		}
+	case logbook.Message:
+		a.logbook.Receive(from, msg)
 	case directory.NotLost:
 		a.standing.Answered(msg)
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket:

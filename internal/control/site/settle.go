@@ -103,9 +103,24 @@ func (a *Agent) voted(from cluster.Member, v handoff.Vote) {
 
 // tally closes an inbound attempt as STAYED if a quorum has said NO (S2).
 func (e *task) tally() {
-	if a := e.record.Attempt; handoff.Quorum(a.Replicas, e.withLost(e.settlement.noes, a.Replicas)) {
+	if a := e.record.Attempt; handoff.Quorum(a.Replicas, e.withLost(e.settlement.noes, a.Replicas)) && e.believesNoes() {
 		e.propose(ledger.Close{Name: e.name, Epoch: a.Epoch})
 	}
+}
+
+// believesNoes reports whether that quorum rules out an OPEN on two disks that have both gone back (Q2). It has the replicas read if it must.
+func (e *task) believesNoes() bool {
+	a, state := e.record.Attempt, e.agent.ledger.State
+	listed := count(a.Replicas, func(m cluster.Member) bool { return m.Incarnation != 0 && slices.Contains(e.settlement.noes, m) })
+	if listed >= len(a.Replicas)-1 || e.record.Leave.Epoch == a.Epoch || state.Version < ledger.Version5 {
+		return true
+	}
+	e.readReplicas()
+	unread := func(m cluster.Member) bool {
+		_, read := e.failover.positions[state.Member(m.Node)]
+		return !read && !state.LockedOut(m.Node)
+	}
+	return !slices.ContainsFunc(a.Replicas, unread) && !e.needsLeave()
 }
 
 // inquired answers a source that asks for a verdict (S3).

@@ -28,7 +28,7 @@ func TestARestoredNodeErasesAPrivateLayerAgain(t *testing.T) {
 	w.eventually(erased)
 }
 
-func TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored(t *testing.T) {
+func TestADesktopWaitsForAnOperatorOnceTwoDisksAreRestored(t *testing.T) {
 	w := onLoopback(t)
 	w.idle("alice").open(baseImage(baseKey)).scribble()
 	restored := w.Nodes(north)[:2]
@@ -42,6 +42,8 @@ func TestAPowerCutRaisesAnAlarmOnceTwoDisksAreRestored(t *testing.T) {
 	third := w.hit(w.Kill, "north/3")
 	w.hit(w.Rollback, restored...)()
 	third()
+	w.alarm(north, "a failover is stuck.*site recover north.*alice")
+	assert.Contains(t, w.on("north/3").must("site", "recover", "north", "--yes"), "lose any acknowledged write")
 	w.alarm(north, "may lack acknowledged writes.*alice")
 	w.must("move", "alice", "south")
 	w.alarm(north, "may lack acknowledged writes.*alice")

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/lab/openbug"
@@ -61,12 +60,6 @@ func TestARestoredDiskThatIsBehindItsCheckpointWaitsForAnOperator(t *testing.T) 
 		s.powerCut("a", func(n *node) { n.fs, s.d.disk = backups[n], disk })
 		s.run(4 * soon)
 	})
-}
-
-func TestADesktopWithTwoRestoredDisksWaitsForAnOperator(t *testing.T) {
-	_, err := losesTwoDisks(0, func(n *node, old *memfs.FS) { n.w.copyBack(n.fs, old, dataDir) })
-	breaksOnly(t, err, "C3")
-	openbug.Shows(t, "two-bad-disks-boot-anyway", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestADesktopThatHasWrittenAtALostSiteDoesNotResumeFromItsPause(t *testing.T) {

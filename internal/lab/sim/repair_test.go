@@ -62,7 +62,7 @@ func TestAFailoverSaysWhenItMayHaveLostWrites(t *testing.T) {
 	}{
 		"one empty disk":                 {emptied: []cluster.Node{"a/1"}},
 		"a power cut":                    {crashed: []cluster.Node{"a/1", "a/2", "a/3"}, trusted: true},
-		"two disks that may be old":      {crashed: []cluster.Node{"a/1", "a/2"}, doubted: true},
+		"two sound machines":             {crashed: []cluster.Node{"a/1", "a/2"}},
 		"a power cut that emptied a few": {crashed: []cluster.Node{"a/3"}, emptied: []cluster.Node{"a/1", "a/2"}, doubted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,6 +74,10 @@ func TestAFailoverSaysWhenItMayHaveLostWrites(t *testing.T) {
 				}
 				for _, name := range c.emptied {
 					s.node(name).crashOnto(memfs.New())
+				}
+				if s.heal(); c.doubted {
+					s.staysStopped(3 * soon)
+					s.acceptsLoss("a")
 				}
 				s.rest()
 				require.Equal(s, c.trusted, recorded(s, "disk.trusted"))

@@ -14,6 +14,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/handoff"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
@@ -59,7 +60,7 @@ func (w *world) finish() {
 	spoke, last := w.now, packet{}
 	defer w.net.listen(func(p packet) bool {
 		switch p.msg.(type) {
-		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, directory.Lost:
+		case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, logbook.Entered, directory.Lost:
 		default:
 			spoke, last = w.now, p
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
 	"github.com/driftdesk/driftdesk/internal/control/health"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 )
@@ -40,7 +41,7 @@ func (w *world) traceMessage(p packet) {
 	}
 	var text string
 	switch msg := p.msg.(type) {
-	case consensus.Raft, site.Heartbeat, health.Ping, health.Pong:
+	case consensus.Raft, site.Heartbeat, health.Ping, health.Pong, logbook.Entered:
 		return
 	case consensus.Standing, consensus.Reset:
 	case replica.Append:

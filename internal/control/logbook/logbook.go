@@ -1,0 +1,238 @@
+// Package logbook shows that a node's disk has gone back, even to a snapshot, which leaves no trace in its files (D11 of docs/ownership.md).
+//
+// Every second a node syncs an entry with the time by its clock, and then tells its listeners: the rest of its site, and nodes of other sites while too few of those keep up.
+// They keep what they hear in their own logbooks. A disk that lacks an entry of which another node has heard has lost what it had synced.
+// A power cut never does that, and no two nodes' clocks are compared.
+package logbook
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/port"
+)
+
+const (
+	enterEvery = time.Second
+
+	// InTouchWithin outlasts the syncs by which a listener keeps an entry, and says so.
+	InTouchWithin = 5 * enterEvery / 2
+
+	// recallWithin is how long a failover waits for silent listeners. Its boot waits as long for the last host's lease.
+	recallWithin     = 2 * time.Second
+	recallAgainAfter = time.Minute
+
+	// So many other sites have so many listeners each.
+	farSites, farNodes = 2, 3
+
+	// A logbook has so many incarnations of each node. It must forget its own long after the others have.
+	keptOwn, keptOthers = 64, 8
+)
+
+// An Entry says that a node's disk has synced its logbook at a time by that node's clock.
+type Entry struct {
+	Member cluster.Member
+	At     clock.Time
+
+	// Filled, in a node's own entry, is the latest index of the ledger at which none of its listed replicas was empty, as a new desktop's are.
+	Filled uint64 `cbor:",omitempty"`
+}
+
+// Entries have the last of each incarnation, in the order in which those were first heard of.
+type Entries []Entry
+
+// Of returns an incarnation's last, or zero.
+func (es Entries) Of(m cluster.Member) Entry {
+	if i := es.index(m); i >= 0 {
+		return es[i]
+	}
+	return Entry{}
+}
+
+func (es Entries) index(m cluster.Member) int {
+	return slices.IndexFunc(es, func(e Entry) bool { return e.Member == m })
+}
+
+func (es Entries) only(keep func(cluster.Member) bool) Entries {
+	return slices.DeleteFunc(slices.Clone(es), func(e Entry) bool { return !keep(e.Member) })
+}
+
+func (es Entries) ofNode(node cluster.Node) Entries {
+	return es.only(func(m cluster.Member) bool { return m.Node == node })
+}
+
+// add forgets the node's oldest incarnation if it would have more than so many.
+func (es *Entries) add(e Entry, kept int) {
+	if i := es.index(e.Member); i >= 0 {
+		was := (*es)[i]
+		(*es)[i] = Entry{e.Member, max(was.At, e.At), max(was.Filled, e.Filled)}
+		return
+	}
+	if known := es.ofNode(e.Member.Node); len(known) >= kept {
+		*es = es.only(func(m cluster.Member) bool { return m != known[0].Member })
+	}
+	*es = append(*es, e)
+}
+
+// A Message is any of the types below.
+type Message interface{ logbook() }
+
+type (
+	// Entered tells a listener of the sender's last entry, and of the listener's own that was synced with it.
+	Entered struct {
+		At     clock.Time
+		Copied Entry `cbor:",omitzero"`
+	}
+
+	// Recall asks a listener what it has heard from the sender's node.
+	Recall struct{}
+
+	// Recalled answers it.
+	Recalled struct{ Entries Entries }
+)
+
+func (Entered) logbook()  {}
+func (Recall) logbook()   {}
+func (Recalled) logbook() {}
+
+// A Book is a node's logbook. Its methods are called on the node's loop.
+type Book struct {
+	node    *port.Node
+	filled  func() bool
+	files   *files
+	entries Entries // this node's and the others'
+	writing bool
+
+	began  clock.Time                  // zero until the ledger is in a version that has logbooks
+	copied map[cluster.Node]clock.Time // the last entry of this node's that each of its site has synced
+
+	recalling, asked clock.Time               // when the listeners were first and last asked
+	recalled         map[cluster.Node]Entries // their answers
+}
+
+// Open reads the logbook in a data folder. One that cannot be read is empty. It blocks.
+// filled reports whether each of the node's listed replicas has synced a position.
+func Open(node *port.Node, fs vfs.FS, dir string, filled func() bool) *Book {
+	files, entries := openFiles(fs, dir)
+	return &Book{node: node, filled: filled, files: files, entries: entries, copied: map[cluster.Node]clock.Time{}, recalled: map[cluster.Node]Entries{}}
+}
+
+// Follow is called after each change to the ledger, once the daemon has joined it.
+func (b *Book) Follow() {
+	if b.began == 0 && b.node.State().Version >= ledger.Version5 {
+		b.began = b.node.Now()
+		b.enter()
+	}
+}
+
+// near returns the listeners in the node's own site.
+func (b *Book) near() []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(b.node.Roster.Nodes(b.node.Site())), func(n cluster.Node) bool {
+		return n == b.node.Self.Node || b.node.State().LockedOut(n)
+	})
+}
+
+// far returns those at the next few sites.
+func (b *Book) far() (listeners []cluster.Node) {
+	roster := b.node.Roster
+	sites := slices.DeleteFunc(slices.Clone(roster.Sites()), func(s cluster.Site) bool { return b.node.State().LostSites[s] })
+	own := slices.Index(sites, b.node.Site())
+	for i := 1; i <= min(farSites, len(sites)-1); i++ {
+		nodes := roster.Nodes(sites[(own+i)%len(sites)])
+		listeners = append(listeners, nodes[:min(farNodes, len(nodes))]...)
+	}
+	return listeners
+}
+
+func (b *Book) enter() {
+	b.node.Loop.After(enterEvery, b.enter)
+	if b.writing || b.node.Joined() == 0 {
+		return
+	}
+	entry := Entry{Member: b.node.Self, At: b.node.Now()}
+	if b.filled() {
+		entry.Filled = b.node.State().Index
+	}
+	b.entries.add(entry, keptOwn)
+	entries := slices.Clone(b.entries)
+	var err error
+	b.writing = true
+	b.node.Loop.Go(func() { err = b.files.write(entries) }, func() {
+		if b.writing = false; err == nil { // a disk that fails is reported by those who need it
+			b.tell(entries)
+		}
+	})
+}
+
+// tell follows a sync. One node that keeps up is too few, since its disk may go back along with this one's.
+func (b *Book) tell(synced Entries) {
+	at, keepingUp := synced.Of(b.node.Self).At, 0
+	for _, node := range b.near() {
+		b.node.Send(node, Entered{at, synced.Of(b.node.State().Member(node))})
+		if at.Sub(max(b.copied[node], b.began)) < InTouchWithin {
+			keepingUp++
+		}
+	}
+	if keepingUp < 2 {
+		for _, node := range b.far() {
+			b.node.Send(node, Entered{At: at})
+		}
+	}
+}
+
+// Receive takes a message from any node, also before the daemon has joined.
+func (b *Book) Receive(from cluster.Member, msg Message) {
+	switch msg := msg.(type) {
+	case Entered:
+		if b.entries.add(Entry{Member: from, At: msg.At}, keptOthers); msg.Copied.Member == b.node.Self {
+			b.copied[from.Node] = msg.Copied.At
+		}
+	case Recall:
+		b.node.Send(from.Node, Recalled{b.entries.ofNode(from.Node)})
+	case Recalled:
+		b.recalled[from.Node] = msg.Entries
+	}
+}
+
+// Recall asks the listeners that have yet to say what they know of this node, and reports whether an Account need wait for them no longer.
+func (b *Book) Recall() (done bool) {
+	awaited := slices.DeleteFunc(slices.Concat(b.near(), b.far()), func(n cluster.Node) bool { _, ok := b.recalled[n]; return ok })
+	if b.began == 0 || len(awaited) == 0 {
+		return true
+	}
+	now := b.node.Now()
+	if b.recalling == 0 || now.Sub(b.recalling) > recallAgainAfter {
+		b.recalling = now
+	}
+	if now.Sub(b.asked) >= port.Repeat/2 {
+		b.asked = now
+		for _, node := range awaited {
+			b.node.Send(node, Recall{})
+		}
+	}
+	return now.Sub(b.recalling) >= recallWithin
+}
+
+// An Account is what one of a desktop's replicas knows of their disks, in the incarnations that were listed.
+type Account struct {
+	Entries Entries `cbor:",omitempty"` // as its own logbook has them
+
+	// Recalled is the last entry of its own that a listener which is no replica has heard of.
+	Recalled clock.Time `cbor:",omitempty"`
+}
+
+// Account returns this node's, for the listed replicas.
+func (b *Book) Account(replicas []cluster.Member) Account {
+	a := Account{Entries: b.entries.only(func(m cluster.Member) bool { return slices.Contains(replicas, m) })}
+	nodes := ledger.NodesOf(replicas)
+	for listener, entries := range b.recalled {
+		if i := slices.Index(nodes, b.node.Self.Node); i >= 0 && !slices.Contains(nodes, listener) {
+			a.Recalled = max(a.Recalled, entries.Of(replicas[i]).At)
+		}
+	}
+	return a
+}

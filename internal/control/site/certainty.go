@@ -1,0 +1,121 @@
+package site
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
+	"github.com/driftdesk/driftdesk/internal/control/logbook"
+	"github.com/driftdesk/driftdesk/internal/storage/store"
+)
+
+// A quorum of unlisted replicas (Q1) has all that was acknowledged only if at most one of their disks has gone back.
+// This file judges that by what a task has read of them. Each takes a replica as it was listed.
+
+// returned returns the position of a replica that has been read, and is no longer listed.
+func (e *task) returned(m cluster.Member) (store.Position, bool) {
+	now := e.agent.ledger.Member(m.Node)
+	p, read := e.failover.positions[now]
+	return p, read && now != m
+}
+
+// readListed reports whether a replica has been read, and is still listed.
+func (e *task) readListed(m cluster.Member) bool {
+	_, read := e.failover.positions[m]
+	return read && e.agent.ledger.Member(m.Node) == m
+}
+
+// entered returns a replica's last entry as its own logbook has it, and as it is known to the nodes that are no replicas, and to those that pass (D11).
+func (e *task) entered(m cluster.Member, pass func(cluster.Member) bool) (own, heard clock.Time) {
+	account := e.failover.provenances[m.Node].Logbook
+	heard = account.Recalled
+	for _, other := range replicasRead(e.record) {
+		if other != m && pass(other) {
+			heard = max(heard, e.failover.provenances[other.Node].Logbook.Entries.Of(m).At)
+		}
+	}
+	return account.Entries.Of(m).At, heard
+}
+
+// restored reports whether a replica is a copy of its files, or on a disk that has lost entries of its logbook.
+func (e *task) restored(m cluster.Member) bool {
+	_, returned := e.returned(m)
+	own, heard := e.entered(m, func(cluster.Member) bool { return true })
+	return returned && (e.failover.provenances[m.Node].Copied || own < heard)
+}
+
+// emptied reports whether a replica has been begun again. One that is empty may also have had no write yet.
+func (e *task) emptied(m cluster.Member) bool {
+	floor := e.record.Floor
+	if e.record.Attempt.Inbound() {
+		floor = e.record.Attempt.Floor
+	}
+	p, returned := e.returned(m)
+	wasFilled := e.failover.provenances[m.Node].Logbook.Entries.Of(m).Filled >= floor.Term.Index
+	return returned && floor != store.Position{} && (m.Incarnation == 0 || p == store.Position{} && wasFilled)
+}
+
+// needsLeave reports whether two replicas are known to have lost what they had synced, which no operator has accepted yet (Q2).
+// One who declares both lost has, and so has one who restores the whole site.
+func (e *task) needsLeave() bool {
+	replicas := replicasRead(e.record)
+	lost := count(replicas, func(m cluster.Member) bool { return e.agent.ledger.LockedOut(m.Node) })
+	gone := count(replicas, func(m cluster.Member) bool { return e.agent.ledger.LockedOut(m.Node) || e.restored(m) || e.emptied(m) })
+	restored := count(replicas, func(m cluster.Member) bool {
+		p, _ := e.returned(m)
+		return e.restored(m) && p != store.Position{}
+	})
+	left := slices.DeleteFunc(slices.Collect(maps.Keys(e.agent.ledger.Nodes)), e.agent.ledger.LockedOut)
+	return gone >= 2 && gone > lost && restored < min(ledger.Replication, len(left)) && e.written()
+}
+
+// written reports whether the ledger or any replica shows that the desktop has had a write.
+func (e *task) written() bool {
+	return e.record.Floor != store.Position{} || slices.ContainsFunc(slices.Collect(maps.Values(e.failover.positions)), func(p store.Position) bool { return p != store.Position{} })
+}
+
+// readSpoiled reports whether a replica has been read, and has gone back or lags so far that it may have.
+func (e *task) readSpoiled(m cluster.Member) bool {
+	p, returned := e.returned(m)
+	return returned && (m.Incarnation == 0 || p.Compare(e.record.Floor) < 0 || e.restored(m))
+}
+
+// copies counts the replicas that have come back as copies of their files.
+func (e *task) copies() int {
+	return count(e.record.Replicas, func(m cluster.Member) bool {
+		return e.agent.ledger.Member(m.Node) != m && e.failover.provenances[m.Node].Copied
+	})
+}
+
+// attested reports whether a replica's logbook ends where it did for a node that is not in question itself.
+func (e *task) attested(m cluster.Member) bool {
+	_, returned := e.returned(m)
+	own, heard := e.entered(m, e.readListed)
+	return returned && !e.readSpoiled(m) && heard != 0 && own.Sub(heard) <= logbook.InTouchWithin
+}
+
+// certainty judges the replicas that a failover has read.
+func (e *task) certainty() ledger.Certainty {
+	rec := e.record
+	var sound []Provenance
+	for _, m := range rec.Replicas {
+		if _, returned := e.returned(m); returned && !e.readSpoiled(m) {
+			sound = append(sound, e.failover.provenances[m.Node])
+		}
+	}
+	switch listed, most := count(rec.Replicas, e.readListed), max(len(rec.Replicas)-1, 1); {
+	case listed >= most || rec.Floor == store.Position{}: // the second has acknowledged no write
+		return ledger.Sure
+	case listed == 0 && len(sound) >= len(rec.Replicas)-1 && onePowerCut(sound):
+		return ledger.Trusting
+	case listed+count(rec.Replicas, e.attested) >= most:
+		return ledger.Attested
+	}
+	return ledger.Doubtful
+}
+
+func count(members []cluster.Member, pass func(cluster.Member) bool) int {
+	return len(members) - len(slices.DeleteFunc(slices.Clone(members), pass))
+}
