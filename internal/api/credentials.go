@@ -33,7 +33,11 @@ func (s *server) IssueCredential(ctx context.Context, q *apiv1.IssueCredentialRe
 	if life := time.Until(o.Expires); life <= 0 || life > maxCredentialLife {
 		return nil, invalid("a credential must expire within two years from now")
 	}
-	if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
+	if key := q.GetPublicKey(); len(key) > 0 {
+		if copy(o.Holder[:], key); len(key) != len(o.Holder) || !o.Signs() || o.Secret != "" {
+			return nil, invalid("the public key must be an Ed25519 key of %d bytes, and come with no secret", len(o.Holder))
+		}
+	} else if len(o.Secret) < minSecret || len(o.Secret) > maxSecret {
 		return nil, invalid("the secret must be %d to %d random letters", minSecret, maxSecret)
 	}
 	given, err := givenAt(q)
@@ -90,7 +94,7 @@ func (s *server) describeCredentials(all ...roster.Credential) (described []*api
 	for _, c := range all {
 		described = append(described, &apiv1.Credential{
 			Id: string(c.ID), Operator: c.Operator, Role: string(c.Role), State: tokenState(revoked[c.ID], c.Expires),
-			Issued: timestamppb.New(c.At), IssuedBy: c.By, Expires: timestamppb.New(c.Expires),
+			Issued: timestamppb.New(c.At), IssuedBy: c.By, Expires: timestamppb.New(c.Expires), Signs: c.Signs,
 		})
 	}
 	return described

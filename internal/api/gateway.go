@@ -33,21 +33,22 @@ func (s *server) ListGateways(ctx context.Context, q *apiv1.ListGatewaysRequest)
 	return answer, nil
 }
 
-// Admit is gateway.Config.Admit: it lets in whoever may call ListGateways.
-func Admit(ctx context.Context, handle *site.Handle, identity *pki.Identity, token, desktop string) (pki.TokenID, cluster.Node, error) {
-	c, err := identify(identity.Trust(), token)
-	var found directory.Located
-	c.found = &found
-	switch needed := rights[apiv1.DriftdeskServiceListGatewaysProcedure].role; {
-	case err != nil:
-	case c.isUser():
-		s := &server{Config: Config{Site: handle}, self: identity.Node()}
-		err = s.admitUser(context.WithValue(ctx, callerKey{}, c), desktop)
-		if connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, loop.ErrStopped) || ctx.Err() != nil {
-			err = gateway.ErrUndecided
-		}
-	case !c.Role.Allows(needed):
+// Identify is gateway.Config.Identify: it passes whoever may call ListGateways.
+func Identify(trust *pki.Trust, token string) (pki.TokenID, error) {
+	c, err := identify(trust, token)
+	if needed := rights[apiv1.DriftdeskServiceListGatewaysProcedure].role; err == nil && !c.isUser() && !c.Role.Allows(needed) {
 		err = fmt.Errorf("connecting needs the role %s, and %s has the role %s", needed, c.Name, c.Role)
 	}
-	return c.id, found.Node, err
+	return c.id, err
+}
+
+// AdmitUser is gateway.Config.Admit for a user's token.
+func AdmitUser(ctx context.Context, handle *site.Handle, self cluster.Node, id pki.TokenID, desktop string) (cluster.Node, error) {
+	var found directory.Located
+	s := &server{Config: Config{Site: handle}, self: self}
+	err := s.admitUser(context.WithValue(ctx, callerKey{}, caller{id: id, found: &found}), desktop)
+	if connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, loop.ErrStopped) || ctx.Err() != nil {
+		err = gateway.ErrUndecided
+	}
+	return found.Node, err
 }

@@ -110,8 +110,10 @@ var rights = map[string]right{
 type caller struct {
 	pki.Operator // empty for a user, and for a node that is joining
 	id           pki.TokenID
-	address      string // the host that the call came from
-	token        string
+	address      string    // the host that the call came from
+	token        string    // if the caller has handed it over
+	signature    string    // otherwise
+	signed       *pki.Call // what that says
 	via          []cluster.Node
 	fetch        bool
 	sign         bool
@@ -130,7 +132,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c, err := admit(s.Identity.Trust(), r)
-		if err = cmp.Or(err, s.unrevoked(c)); err == nil && c.Role != "" {
+		if err = cmp.Or(err, c.checkSignature(r, s.self, s.Members.View(), s.freshness), s.unrevoked(c)); err == nil && c.Role != "" {
 			err = prove(r.Context(), c.id)
 		}
 		if err == nil && !rights[r.URL.Path].anytime {
@@ -167,7 +169,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 	})
 }
 
-// tellRemovals lets a client learn which nodes' keys it must no longer show its token to.
+// tellRemovals lets a client learn which nodes' keys it must no longer call.
 func (s *server) tellRemovals(w http.ResponseWriter, r *http.Request) {
 	known, err := strconv.Atoi(r.Header.Get(client.RemovalsHeader))
 	if view := s.Members.View(); err == nil && known < len(view.Removals) {
@@ -179,11 +181,17 @@ func (s *server) tellRemovals(w http.ResponseWriter, r *http.Request) {
 
 func admit(trust *pki.Trust, r *http.Request) (caller, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return caller{}, errorf(connect.CodeUnauthenticated, "the call has no bearer token")
+	var c caller
+	var err error
+	switch signature := r.Header.Get(client.SignatureHeader); {
+	case signature != "":
+		c, err = signatory(trust, signature)
+	case strings.EqualFold(scheme, "Bearer") && token != "":
+		c, err = identify(trust, token)
+	default:
+		return caller{}, errorf(connect.CodeUnauthenticated, "the call has no bearer token, and no signature")
 	}
 	right := rights[r.URL.Path]
-	c, err := identify(trust, token)
 	if _, malformed := pki.ParseInvitation(token); right.invited && malformed == nil {
 		c, err = caller{token: token}, nil
 	}
@@ -204,6 +212,11 @@ func admit(trust *pki.Trust, r *http.Request) (caller, error) {
 		c.via = append(c.via, cluster.Node(node))
 	}
 	return c, nil
+}
+
+func signatory(trust *pki.Trust, signature string) (caller, error) {
+	call, by, err := trust.OpenCall(signature)
+	return caller{Operator: by.Operator, id: by.ID, signature: signature, signed: &call, found: new(directory.Located)}, err
 }
 
 func identify(trust *pki.Trust, token string) (c caller, err error) {

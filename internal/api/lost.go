@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // checkWithin is how long a site that has just been silent for answerWithin has to answer again, before the order is recorded.
@@ -28,15 +30,16 @@ func (s *server) DeclareLost(ctx context.Context, q *apiv1.DeclareLostRequest) (
 	}
 	passedOn := len(callerOf(ctx).via) > 0
 	declare := func(confirm bool) (*apiv1.DeclareLostResponse, error) {
-		switch {
+		q := proto.CloneOf(q) // whole, since it is signed
+		switch q.Confirm = confirm; {
 		case node != "" && site != s.self.Site():
-			return atSite(ctx, s, site, noHedge, peer.DeclareLost, &apiv1.DeclareLostRequest{Target: q.GetTarget(), Confirm: confirm, Seen: q.GetSeen()})
+			return atSite(ctx, s, site, noHedge, peer.DeclareLost, q)
 		case node != "":
 			return s.loseNode(ctx, node, confirm, q.GetSeen())
 		case passedOn:
-			return s.loseSiteHere(ctx, site, confirm)
+			return s.loseSiteHere(ctx, site, q)
 		}
-		return s.loseSite(ctx, site, confirm)
+		return s.loseSite(ctx, site, q)
 	}
 	if passedOn {
 		return declare(q.GetConfirm())
@@ -105,14 +108,14 @@ func (s *server) loseNode(ctx context.Context, node cluster.Node, confirm bool, 
 }
 
 // loseSite asks every other site. One that refuses makes the call fail, and one that is silent is listed.
-func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
+func (s *server) loseSite(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
 	answer := declared(recovery.PlanSiteLoss(lost))
 	others := slices.DeleteFunc(s.sites(), func(site cluster.Site) bool { return site == lost && site != s.self.Site() })
 	for i, r := range gather(ctx, others, 3*answerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.DeclareLostResponse, error) {
 		if site == s.self.Site() {
-			return s.loseSiteHere(ctx, lost, confirm)
+			return s.loseSiteHere(ctx, lost, q)
 		}
-		return atSite(ctx, s, site, noHedge, peer.DeclareLost, &apiv1.DeclareLostRequest{Target: string(lost), Confirm: confirm})
+		return atSite(ctx, s, site, noHedge, peer.DeclareLost, q)
 	}) {
 		switch {
 		case r.err == nil:
@@ -128,11 +131,11 @@ func (s *server) loseSite(ctx context.Context, lost cluster.Site, confirm bool) 
 }
 
 // loseSiteHere is one site's part. It refuses if it can reach the lost site.
-func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bool) (*apiv1.DeclareLostResponse, error) {
+func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, q *apiv1.DeclareLostRequest) (*apiv1.DeclareLostResponse, error) {
 	var look ledger.Look
 	var stranded *ledger.State
 	var done, proven bool
-	proof := s.proveLoss(ctx, lost)
+	proof, confirm := s.proveLoss(ctx, lost, q.GetProof()), q.GetConfirm()
 	err := s.read(func(state *ledger.State) {
 		look, stranded, done = s.Site.Agent.Look(), recovery.Stranded(state, lost), state.LostSites[lost]
 		_, proven = state.LossProofs[lost]
@@ -157,8 +160,15 @@ func (s *server) loseSiteHere(ctx context.Context, lost cluster.Site, confirm bo
 }
 
 // proveLoss returns the caller's signature, or nothing if the roster has no key to check it with.
-func (s *server) proveLoss(ctx context.Context, site cluster.Site) cluster.Proof {
-	if proof := cluster.ProveLoss(callerOf(ctx).Key(), site); s.Roster.Proves(proof, site) {
+func (s *server) proveLoss(ctx context.Context, site cluster.Site, given []byte) (proof cluster.Proof) {
+	if c := callerOf(ctx); c.signed != nil {
+		copy(proof[:], given)
+	} else if key, err := pki.ParseKey(c.token); err == nil {
+		proof = key.ProveLoss(site)
+	} else {
+		proof = cluster.ProveLoss(c.Key(), site)
+	}
+	if s.Roster.Proves(proof, site) {
 		return proof
 	}
 	return cluster.Proof{}

@@ -1,5 +1,5 @@
 // Package api serves a node's API. Any node answers any call: it passes the call on, with the
-// caller's own token, to the desktop's host or to a node of the site concerned.
+// caller's signature or bearer token, to the desktop's host or to a node of the site concerned.
 //
 // The server keeps no state of its own. Each call can be repeated, on any node, with no further
 // effect, and fails with UNAVAILABLE exactly when repeating it may help.
@@ -110,6 +110,7 @@ type server struct {
 	Config
 	self       cluster.Node
 	peers      *client.Transport
+	freshness  pki.Freshness
 	crowd      *crowd
 	holds      holds
 	recovering sync.Mutex // held by the call that is surveying the site
@@ -121,7 +122,7 @@ type server struct {
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial)}
+	s := &server{Config: cfg, self: cfg.Identity.Node(), crowd: newCrowd(), peers: client.NewTransport(cfg.Identity.Trust(), cfg.Dial).As(cfg.Identity), freshness: pki.NewFreshness()}
 	defer s.peers.Close()
 	s.recordNotes()
 	var chores sync.WaitGroup
@@ -129,10 +130,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	chores.Go(func() { s.endUploads(serving) })
+	chores.Go(func() { s.retireKeys(serving) })
 	keys := s.newKeying(ctx)
 	defer keys.close()
 	_, handler := apiv1.NewDriftdeskServiceHandler(s, connect.WithReadMaxBytes(maxMessage), strictJSON(),
-		connect.WithInterceptors(coder{}, connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
+		connect.WithInterceptors(coder{}, signedOnly{}, connect.UnaryInterceptorFunc(s.deflect), newUserAuth(s.admitUser), connect.UnaryInterceptorFunc(s.bindUnary)))
 	handler = newLobby(strangersCalls, eachUsersCalls, usersCalls).seating(s.monitored(console.Handler(s.guard(keys.watching(tunnel.Handler(handler))))))
 
 	var calls sync.RWMutex // read-held by each call, and held for good once Serve ends

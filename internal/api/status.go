@@ -34,6 +34,7 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		stock := make(chan []string, 1) // both may wait for a silent node
 		go func() { stock <- s.stockAlarms(ctx) }()
 		s.survey(ctx, status)
+		s.Site.Do(func() { status.LostSites = texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
 			status.Alarms = append(status.Alarms, alarms...)
 			seen := gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, neighboursWithin, s.observeNeighbour)[0].value

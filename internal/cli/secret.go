@@ -13,8 +13,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/driftdesk/driftdesk/internal/base/show"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
 
 // clientOutFlag adds --out to a command that issues a client file. The function returns where to report that.
@@ -25,6 +27,9 @@ func clientOutFlag(cmd *cobra.Command) func(issue func() (config.Client, error))
 			settings, err := issue()
 			if err != nil {
 				return err
+			}
+			if !pki.IsKey(settings.Token) {
+				show.Line(cmd.ErrOrStderr(), "not every site is known to be upgraded, so this is a bearer token, which nodes see: replace it after the upgrade")
 			}
 			return toml.NewEncoder(w).Encode(settings)
 		}

@@ -18,21 +18,26 @@ import (
 func (n *node) newGateway(socket *net.UDPConn) *gateway.Gateway {
 	return gateway.New(gateway.Config{
 		Identity: n.identity, Socket: socket, Send: n.mail.relay, Uplink: n.mail.link.Admit, Check: n.checkToken, Log: n.log,
-		Admit: func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error) {
-			id, host, err := api.Admit(ctx, n.site.At(loop.Low), n.identity, token, desktop)
-			if err == nil && id.IsOperator() {
-				if api.ConfirmRoster(ctx, n.site.At(loop.Low), n.mail.members) != nil {
-					err = gateway.ErrUndecided
-				} else if err = n.checkToken(desktop, id, 0); errors.Is(err, gateway.ErrUnsure) {
-					err = gateway.ErrUndecided
-				}
-			}
-			return id, host, err
-		},
+		Identify: func(token string) (pki.TokenID, error) { return api.Identify(n.identity.Trust(), token) },
+		Admit:    n.admit, Roster: n.book.View,
 		Find: func(ctx context.Context, desktop string) (cluster.Node, error) {
 			return loop.Await(ctx, n.site.Real.At(loop.Low), func(done func(cluster.Node, error)) { n.site.Agent.Directory().Find(desktop, done) })
 		},
 	})
+}
+
+func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (cluster.Node, error) {
+	if !id.IsOperator() {
+		return api.AdmitUser(ctx, n.site.At(loop.Low), n.cfg.Name, id, desktop)
+	}
+	if api.ConfirmRoster(ctx, n.site.At(loop.Low), n.mail.members) != nil {
+		return "", gateway.ErrUndecided
+	}
+	err := n.checkToken(desktop, id, 0)
+	if errors.Is(err, gateway.ErrUnsure) {
+		err = gateway.ErrUndecided
+	}
+	return "", err
 }
 
 // checkToken believes only a current ledger, since one that is catching up takes a newer token for a stranger's.

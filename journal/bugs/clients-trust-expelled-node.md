@@ -10,8 +10,8 @@
 
 That left out a client that reached the expelled keys first. So before a client uses a connection, it now asks another node of its file for the removals, with no token, and reads that folder again.
 
-**Status** open for a client that has never heard of the removal, and reaches no other node within a second. No fix is possible that keeps a lone node usable. All that such a client sees comes from keys which the thief holds, and so can be just what it would see of a sound node that is cut off. Refusing both would end `site recover` at a site's last node, and `status` at the first node of a cluster. Short certificates come to the same refusal, later.
+That left out a client that reaches no other node. We argued that no fix could keep a lone node usable, and so assumed that a client must send its secret. It now [signs each call](../signed-calls.md) for the node that it has reached, and no other takes that signature from an expelled one. A bearer token from an earlier release is still shown.
 
 **Cost.** One header in each request, and a small file once a node has been removed. One more handshake for each command, and once a minute for a client that goes on making connections. A second's wait if all the other nodes of the file are silent.
 
-**Test.** `TestAClientShowsNoTokenToAnExpelledNodesKeys`, which also has the open part.
+**Test.** `TestAClientShowsNoTokenToAnExpelledNodesKeys`, which also repeats what the thief heard at a sound node.

@@ -36,19 +36,21 @@ type Cluster struct {
 func NewCluster(t testing.TB) *Cluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	token, err := authority.Token(pki.Operator{Name: "test", Role: pki.Admin, Expires: time.Now().Add(time.Hour)})
+	token, err := authority.NewOperatorToken(pki.Operator{Name: "test", Role: pki.Admin, Expires: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
 	return &Cluster{config.Client{Authority: authority.Trust(), Token: token}, t, authority}
 }
 
-// Add starts a node on loopback, which refuses any token but the one in Settings. It is ready, unless its handler has a method Ready that says otherwise.
+// Add starts a node on loopback, which takes only calls that are signed for it, or that show a bearer token in Settings. It is ready, unless its handler has a method Ready that says otherwise.
 func (c *Cluster) Add(node cluster.Node, handler apiv1.DriftdeskServiceHandler) *httptest.Server {
 	identity, err := c.authority.Issue(node)
 	require.NoError(c.t, err)
 	_, api := apiv1.NewDriftdeskServiceHandler(handler)
-	credential := "Bearer " + c.Settings.Token
+	token := c.Settings.Token
 	server := httptest.NewUnstartedServer(console.Handler(tunnel.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") != credential {
+		call, _, _ := c.authority.Trust().OpenCall(r.Header.Get("Driftdesk-Signature"))
+		signed, shown := call.Node == node && call.Procedure == r.URL.Path, r.Header.Get("Authorization") == "Bearer "+token
+		if signed != pki.IsKey(token) || shown == signed {
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New("bad token")))
 			return
 		}

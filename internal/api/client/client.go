@@ -38,6 +38,7 @@ type Client struct {
 	patience  time.Duration
 	onSilence func(error) bool  // may be nil
 	via       map[string]string // for the client files that it makes
+	upgrade   upgrade
 }
 
 type options struct {
@@ -86,7 +87,7 @@ func newClient(r route, patience time.Duration) *Client {
 	c.DriftdeskServiceClient = apiv1.NewDriftdeskServiceClient(r, "https://driftdesk",
 		connect.WithReadMaxBytes(maxResponse),
 		connect.WithAcceptCompression("gzip", nil, nil), // or a disk's every reply would go through it
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.bindUnary), connect.UnaryInterceptorFunc(c.repeatUnary), streamRanker{r.transport}, subjects{r.transport}),
 	)
 	return c
 }
@@ -98,10 +99,14 @@ func (c *Client) through(r route) *Client {
 	return other
 }
 
-// RoundTrip sends any request to a node, once, with the Client's token. The request's own host is ignored.
+// RoundTrip sends any request to a node, once, in the name of the Client's token. A call must be in JSON. The request's own host is ignored.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.WithContext(request.Context())
 	request.Body = cmp.Or[io.ReadCloser](request.Body, http.NoBody)
+	request, err := withSubject(request)
+	if err != nil {
+		return nil, err
+	}
 	response, err := c.route.Do(request)
 	if err == nil && request.URL.Path == apiv1.DriftdeskServiceWatchSitesProcedure {
 		c.leaveIfUnready(response)

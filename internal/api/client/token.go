@@ -23,18 +23,23 @@ func (c *Client) NewUserToken(ctx context.Context, user string, life time.Durati
 
 // NewTokenFor is NewUserToken for a caller that knows the user's desktops, each with its revision, so that every site need not be asked for them.
 func (c *Client) NewTokenFor(ctx context.Context, user string, life time.Duration, revisions map[string]string) (config.Client, *apiv1.IssueTokenResponse, error) {
+	keys, err := c.issuesKeys(ctx)
+	if err != nil {
+		return config.Client{}, nil, err
+	}
 	token, id := pki.NewUserToken(time.Now().Add(life))
+	if !keys {
+		token, id = pki.NewBearerToken(id.Expires())
+	}
 	var plan, answer *apiv1.IssueTokenResponse
 	desktops := slices.Sorted(maps.Keys(revisions))
 	if len(desktops) == 0 { // an order that named no desktop could not be bound to any
-		var err error
 		if plan, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Plan: true}); err != nil {
 			return config.Client{}, nil, err
 		}
 		desktops, revisions = plan.GetToken().GetDesktops(), plan.GetRevisions()
 	}
 	for _, name := range desktops {
-		var err error
 		if answer, err = c.IssueToken(ctx, &apiv1.IssueTokenRequest{User: user, TokenId: id.String(), Name: name, Seen: revisions[name]}); err != nil {
 			return config.Client{}, nil, err
 		}
@@ -53,11 +58,24 @@ func RetryAfter(err error) time.Duration {
 
 // NewCredential issues an operator's token, and returns the settings that the operator needs. They hold its only copy.
 func (c *Client) NewCredential(ctx context.Context, operator string, role pki.Role, life time.Duration) (config.Client, *apiv1.Credential, error) {
-	answer, err := c.IssueCredential(ctx, &apiv1.IssueCredentialRequest{
-		Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life)), Secret: rand.Text(),
-	})
+	keys, err := c.issuesKeys(ctx)
 	if err != nil {
 		return config.Client{}, nil, err
 	}
-	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: answer.GetToken(), Via: c.via}, answer.GetCredential(), nil
+	key := pki.NewKey()
+	q := &apiv1.IssueCredentialRequest{Operator: operator, Role: string(role), Expires: timestamppb.New(time.Now().Add(life))}
+	if public := key.Public(); keys {
+		q.PublicKey = public[:]
+	} else {
+		q.Secret = rand.Text()
+	}
+	answer, err := c.IssueCredential(ctx, q)
+	if err != nil {
+		return config.Client{}, nil, err
+	}
+	token := answer.GetToken()
+	if keys {
+		token = key.OperatorToken(token)
+	}
+	return config.Client{API: answer.GetAddresses(), Authority: c.route.transport.authority, Token: token, Via: c.via}, answer.GetCredential(), nil
 }

@@ -52,10 +52,11 @@ type Transport struct {
 	http      *http.Transport
 	tls       *tls.Config
 	dialer    Dialer
-	removals  *removals                    // nil in a node, which has the roster
-	clients   *lru.Cache[passage, *Client] // each takes longer to make than a call does
-	scouts    sync.Map                     // by address, a channel that is closed when some call has a connection to it, or has failed
-	narrowed  sync.Map                     // by node, the Transport that talks to it alone
+	removals  *removals                       // nil in a node, which has the roster
+	clients   *lru.Cache[passage, *Client]    // each takes longer to make than a call does
+	nonces    *lru.Cache[pki.Nonce, struct{}] // of the nodes whose clocks differ from this one
+	scouts    sync.Map                        // by address, a channel that is closed when some call has a connection to it, or has failed
+	narrowed  sync.Map                        // by node, the Transport that talks to it alone
 
 	mu     sync.Mutex // guards failed
 	failed map[string]time.Time
@@ -77,6 +78,7 @@ const TryAnotherHeader = "Driftdesk-Try-Another"
 func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
 	t := &Transport{authority: authority, tls: authority.APIClientTLS(), dialer: dialer, failed: map[string]time.Time{}}
 	t.clients, _ = lru.New[passage, *Client](keptClients) // fails only for a size below one
+	t.nonces, _ = lru.New[pki.Nonce, struct{}](keptNonces)
 	t.tls.NextProtos = []string{"h2"}
 	t.http = &http.Transport{
 		DialTLSContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return t.dial(ctx, address) },
@@ -85,6 +87,12 @@ func NewTransport(authority *pki.Trust, dialer Dialer) *Transport {
 		IdleConnTimeout:    keepIdle,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReadFrameSize: maxFrame},
 	}
+	return t
+}
+
+// As makes a new Transport a node's, from which other nodes take the calls that were signed for it.
+func (t *Transport) As(node *pki.Identity) *Transport {
+	node.Introduce(t.tls)
 	return t
 }
 
@@ -120,6 +128,7 @@ func (t *Transport) only(node cluster.Node) *Transport {
 	narrow, ok := t.narrowed.Load(node)
 	if !ok {
 		made := NewTransport(t.authority, t.dialer)
+		made.tls = t.tls.Clone()
 		made.tls.VerifyConnection = func(state tls.ConnectionState) error {
 			if found := pki.Peer(state); found != node {
 				return fmt.Errorf("the node there is %s, and not %s", found, node)
@@ -223,11 +232,19 @@ func (r route) Do(request *http.Request) (*http.Response, error) {
 	for left := r.transport.ranked(r.addresses); len(left) > 0; {
 		address := left[0]
 		body := &heldBody{ReadCloser: request.Body}
-		attempt := request.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			GotConn: func(httptrace.GotConnInfo) { body.connected.Store(true) },
-		}))
-		attempt.URL.Host, attempt.Host, attempt.Body = address, address, body
-		attempt.Header.Set("Authorization", "Bearer "+r.token)
+		attempt := request.Clone(ctx)
+		sign, err := r.authorize(attempt)
+		if err != nil {
+			request.Body.Close()
+			return nil, err
+		}
+		attempt = attempt.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+			sign(got.Conn)
+			body.connected.Store(true)
+		}}))
+		if attempt.URL.Host, attempt.Host = address, address; request.Body != http.NoBody { // which, wrapped, would have an unknown length
+			attempt.Body = body
+		}
 		removals := r.transport.removals
 		if removals != nil {
 			removals.ask(attempt.Header)

@@ -44,8 +44,10 @@ func (w *witnesses) check(ctx context.Context, address string, node cluster.Node
 	others := slices.DeleteFunc(w.transport.ranked(w.addresses), func(a string) bool { return a == address || w.transport.justFailed(a) })
 	if time.Since(w.asked[node]) > witnessedFor {
 		w.transport.removals.reload()
-		brief, cancel := context.WithTimeout(ctx, witnessWithin)
+		// The call's context has its trace, which would take a witness's connection for the call's own.
+		brief, cancel := context.WithTimeout(context.Background(), witnessWithin)
 		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
 		race := parallel.Race[string, struct{}]{Stagger: nextAfter / 2, Discard: func(struct{}) {}, Try: func(ctx context.Context, other string, _ func()) (struct{}, error) {
 			return struct{}{}, w.ask(ctx, other, node)
 		}}

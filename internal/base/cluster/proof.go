@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A Proof is an admin's signature on the loss of a site. No node can make one without having seen an admin's token.
+// A Proof is an admin's signature on the loss of a site. No node can make one without having been handed an admin's token.
 type Proof [ed25519.SignatureSize]byte
 
 func lossOf(site Site) []byte { return []byte("driftdesk: this site is lost: " + site) }
@@ -21,13 +21,20 @@ type Admins struct {
 	// Keys has the key of each credential that has one. A loss outlasts its admin, so those that have ended are among them.
 	Keys []ed25519.PublicKey
 
+	// Retired has, for each of those that a signer has retired, the only sites whose loss it proves.
+	Retired map[string][]Site
+
 	// KeylessUntil is when the last credential that has none expires.
 	KeylessUntil time.Time
 }
 
 // Proves reports whether an admin has signed the loss of the site.
 func (r *Roster) Proves(p Proof, site Site) bool {
-	return p != Proof{} && slices.ContainsFunc(r.now.Load().admins.Keys, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, lossOf(site), p[:]) })
+	admins := r.now.Load().admins
+	return p != Proof{} && slices.ContainsFunc(admins.Keys, func(key ed25519.PublicKey) bool {
+		only, retired := admins.Retired[string(key)]
+		return (!retired || slices.Contains(only, site)) && ed25519.Verify(key, lossOf(site), p[:])
+	})
 }
 
 // NeedsProof reports whether every admin can sign, so that a loss without a proof is nobody's order.

@@ -54,6 +54,12 @@ type clientChannel struct {
 	session uint64         // that the desktop last spoke of
 	awaits  uint64         // a session, in Gateway.awaiters
 
+	ticket  []byte // the latest, or a user's bearer token; never changed
+	renewed time.Time
+	signer  *access.Signer // of the tickets of a client that has handed over its key
+	shownTo cluster.Node
+	toShow  int // packets that are still to take the ticket there
+
 	host       cluster.Node  // where packets go; empty if unknown
 	epoch      cluster.Epoch // the highest that the desktop has been heard in
 	unanswered int           // packets with data since then
@@ -115,7 +121,7 @@ func (l *clientChannel) countUnanswered() bool {
 }
 
 func (g *Gateway) forward(l *clientChannel, host cluster.Node, packet []byte) {
-	if rate := g.send(host, relay{kind: input, channel: l.ID, desktop: l.desktop, token: l.token, body: packet}); rate > 0 {
+	if rate := g.send(host, relay{kind: input, channel: l.ID, desktop: l.desktop, token: l.token, ticket: g.ticketFor(l, host), body: packet}); rate > 0 {
 		g.tell(l, access.Message{Verb: access.Carry, Body: session.Advise(packet, rate)})
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
@@ -99,7 +101,9 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	g.mu.Lock()
 	stage, refusal, from := l.stage, l.refusal, l.path.Remote.Addr()
 	if stage == open {
-		l.heard = time.Now()
+		if l.heard = time.Now(); m.Verb == access.Login {
+			l.renew(m.Body)
+		}
 	}
 	begin := stage == unproven && m.Verb == access.Login && g.entered < maxEntering && g.enteredBy[from] < maxEach
 	if begin {
@@ -110,8 +114,8 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	g.mu.Unlock()
 	switch {
 	case begin:
-		token := string(m.Body)
-		g.tasks.Go(func() { g.enter(ctx, l, token) })
+		shown := bytes.Clone(m.Body)
+		g.tasks.Go(func() { g.enter(ctx, l, shown) })
 	case stage == entering:
 		g.tell(l, access.Message{Verb: access.Pending})
 	case stage == over:
@@ -125,9 +129,13 @@ func (g *Gateway) hear(ctx context.Context, l *clientChannel, m access.Message) 
 	}
 }
 
-// enter checks a client's token, and finds its desktop. One that cannot be found now is looked for again.
-func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
-	id, host, err := g.cfg.Admit(ctx, token, l.desktop)
+// enter checks a client's ticket or token, and finds its desktop. One that cannot be found now is looked for again.
+func (g *Gateway) enter(ctx context.Context, l *clientChannel, shown []byte) {
+	var host cluster.Node
+	id, key, err := g.identify(l, shown)
+	if err == nil {
+		host, err = g.cfg.Admit(ctx, id, l.desktop)
+	}
 	if err == nil && host == "" {
 		host, _ = g.cfg.Find(ctx, l.desktop)
 	}
@@ -138,6 +146,11 @@ func (g *Gateway) enter(ctx context.Context, l *clientChannel, token string) {
 	}
 	if l.stage = unproven; err == nil {
 		l.stage, l.token, l.host, l.heard = open, id, host, time.Now()
+		if key != nil {
+			l.signer = &access.Signer{Key: key, Desktop: l.desktop, Gateway: g.self, Channel: l.ID}
+		} else if pki.IsTicket(shown) || !id.IsOperator() {
+			l.ticket = shown
+		}
 		g.count(l)
 	}
 	desktop := l.desktop

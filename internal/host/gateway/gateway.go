@@ -20,6 +20,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/pace"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/udp"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 )
@@ -50,9 +51,15 @@ type Config struct {
 	// Now and then it also advises a rate for them, in bytes a second.
 	Uplink func(desktop string, to cluster.Node, size int) (admitted bool, advice int64)
 
+	// Identify returns the ID of a token that a client has handed over.
+	Identify func(token string) (pki.TokenID, error)
+
+	// Roster returns the node's latest view, which has the admins' keys.
+	Roster func() *roster.View
+
 	// Admit says why a token does not open a desktop, in words for its bearer, if it does not.
 	// It also returns what Find would, if it has learned that on the way.
-	Admit func(ctx context.Context, token, desktop string) (pki.TokenID, cluster.Node, error)
+	Admit func(ctx context.Context, token pki.TokenID, desktop string) (cluster.Node, error)
 
 	// Check says why a token that was admitted has ended, if this node knows that it has. It does not wait for others,
 	// and returns ErrUnsure if the node may have missed a revocation. The asker is the channel or session that has the token.
@@ -69,6 +76,7 @@ type Gateway struct {
 	tasks  sync.WaitGroup // started only by the reader of the socket
 	host   host
 	budget budget
+	grants grants
 
 	mu        sync.Mutex // guards channels, and the fields of each that say so
 	channels  map[access.ID]*clientChannel
@@ -98,6 +106,7 @@ func New(cfg Config) *Gateway {
 	return &Gateway{
 		cfg: cfg, self: cfg.Identity.Node(), channels: map[access.ID]*clientChannel{}, opened: map[pass][]*clientChannel{}, enteredBy: map[netip.Addr]int{}, host: newHost(),
 		awaiters: map[uint64]awaiter{}, budget: budget{share: pace.ScreensShare, streams: map[string]*streamer{}},
+		grants: grants{freshness: pki.NewFreshness(), all: map[way]*grant{}},
 	}
 }
 
@@ -116,6 +125,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		case <-tick:
 			g.host.forget()
 			g.budget.sweep(time.Now())
+			g.grants.sweep(time.Now())
 			g.sweep()
 			g.dismiss()
 		case <-ctx.Done():
@@ -140,6 +150,8 @@ func (g *Gateway) dispatch(from cluster.Node, m relay) {
 		g.deliver(m)
 	case output:
 		g.passOut(from, m)
+	case unvouched:
+		g.challenge(m)
 	case refused:
 		g.cut(m.channel, m.desktop, access.Message{Verb: m.verb, Body: m.body})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -118,6 +119,11 @@ func (g *Gateway) deliver(m relay) {
 	}
 	var label []byte
 	if !farewell {
+		var vouched bool
+		if m.ticket, vouched = g.vouch(m, time.Now()); !vouched {
+			g.send(m.gateway, relay{kind: unvouched, channel: m.channel, desktop: m.desktop, body: access.Challenging(g.grants.freshness.Challenge(time.Now()))})
+			return
+		}
 		if b, due := h.note(m); due {
 			label = b.Packet()
 		}

@@ -18,16 +18,21 @@ const (
 	copied                       // token, gateway; from a host whose desktop is paused, to the node that may run it next
 	output                       // epoch; from a host to a gateway
 	refused                      // verb; from a host to a gateway, with the rest of an access.Refusal for its body
+
+	// Protocol version 4 drops these.
+	unvouched // from a host that lacks a fresh ticket for the channel, with the body of an access.Challenge
+	ticketed  // no message, but the start of one that has a ticket
 )
 
 // A relay is a message between two nodes:
 //
-//	kind  channel  desktop  ...  body
+//	[ticketed  ticket]  kind  channel  desktop  ...  body
 type relay struct {
 	kind    relayKind
 	channel access.ID
 	desktop string
 	token   pki.TokenID
+	ticket  []byte
 	gateway cluster.Node
 	epoch   cluster.Epoch
 	verb    access.Verb
@@ -35,7 +40,11 @@ type relay struct {
 }
 
 func (m relay) encode() []byte {
-	p := field.AppendText(field.AppendNumbers(make([]byte, 0, 128+len(m.body)), uint64(m.kind), uint64(m.channel)), m.desktop)
+	p := make([]byte, 0, 128+len(m.ticket)+len(m.body))
+	if m.ticket != nil {
+		p = field.AppendText(field.AppendNumbers(p, uint64(ticketed)), m.ticket)
+	}
+	p = field.AppendText(field.AppendNumbers(p, uint64(m.kind), uint64(m.channel)), m.desktop)
 	switch m.kind {
 	case input:
 		p = field.AppendText(p, m.token[:])
@@ -51,7 +60,12 @@ func (m relay) encode() []byte {
 
 func decodeRelay(p []byte) (relay, error) {
 	r := field.Reader{Rest: p}
-	m := relay{kind: relayKind(r.Number(uint64(refused))), channel: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
+	var ticket []byte
+	if len(p) > 0 && relayKind(p[0]) == ticketed {
+		r.Rest = p[1:]
+		ticket = r.Text(access.MaxToken)
+	}
+	m := relay{ticket: ticket, kind: relayKind(r.Number(uint64(unvouched))), channel: access.ID(r.Number(math.MaxUint64)), desktop: string(r.Text(access.MaxName))}
 	switch m.kind {
 	case input:
 		copy(m.token[:], r.Text(len(m.token)))

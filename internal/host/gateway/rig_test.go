@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/port"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -41,6 +42,7 @@ type rig struct {
 	revoked  sync.Map     // the nodes that know the token to be revoked
 	cutOff   sync.Map     // the nodes whose messages to others are lost
 	crossed  atomic.Int64 // bytes between sites
+	roster   atomic.Pointer[roster.View]
 	advice   atomic.Int64
 	searches atomic.Int64
 	workers  sync.WaitGroup
@@ -49,6 +51,7 @@ type rig struct {
 func newRig(t *testing.T, more ...cluster.Node) *rig {
 	r := &rig{T: t, nodes: map[cluster.Node]*Gateway{}}
 	r.found.Store(source)
+	r.roster.Store(new(roster.View))
 	t.Cleanup(r.workers.Wait)
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
@@ -71,11 +74,20 @@ func newRig(t *testing.T, more ...cluster.Node) *rig {
 				r.searches.Add(1)
 				return r.found.Load().(cluster.Node), nil
 			},
-			Admit: func(_ context.Context, token, desktop string) (id pki.TokenID, host cluster.Node, err error) {
-				if token != "good" || desktop != "alice" {
+			Roster: r.roster.Load,
+			Identify: func(token string) (id pki.TokenID, err error) {
+				if pki.IsUserToken(token) {
+					return pki.IdentifyUserToken(token)
+				} else if token != "good" {
 					err = errors.New("not yours")
 				}
-				return id, host, err
+				return id, err
+			},
+			Admit: func(_ context.Context, _ pki.TokenID, desktop string) (host cluster.Node, err error) {
+				if desktop != "alice" {
+					err = errors.New("not yours")
+				}
+				return host, err
 			},
 			Check: func(string, pki.TokenID, uint64) error {
 				if _, known := r.revoked.Load(node); known {

@@ -23,11 +23,13 @@ func TestARevocationNamesTheSitesThatHaveNotHeard(t *testing.T) {
 	ana.client.Token = settings.Token
 	heal := w.hit(w.KillDaemon, "south/1", "south/2", "north/1")
 	require.Regexp(t, "signed, but there was no answer from south:", ana.fails(unreachable, "operator", "revoke", "ana"))
+	require.NotContains(t, w.on(desk).run("events").stdout, "operator.retired", "south may know of a loss that she has signed")
 
 	heal()
 	w.eventually(func(c *assert.CollectT) { require.Zero(c, w.on(desk).run("operator", "revoke", "ana").code) })
 	w.on("north/1").must("roster", "expel", "north/1", "--yes")
 	w.awaitRemoval("north/1")
+	w.eventually(func(c *assert.CollectT) { require.Contains(c, w.on(desk).run("events").stdout, "operator.retired") })
 }
 
 func TestAGatewayRefusesNoAdminWhoseCredentialItHasYetToHearOf(t *testing.T) {

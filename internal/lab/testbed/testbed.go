@@ -47,7 +47,8 @@ type Options struct {
 	// Roamers are users' machines in the cluster's Network. On loopback there are none.
 	Roamers []network.Roamer
 	// Executable is run as "Executable node --config FILE". Empty means the running one.
-	Executable string
+	Executable   string
+	otherRelease bool // it was given, and so may be of any
 	// Env is added to the caller's environment for every daemon, and so is DRIFTDESK_NODE, the node's name.
 	Env           []string
 	FailoverAfter time.Duration      // zero means the nodes' default
@@ -90,7 +91,7 @@ type Cluster struct {
 
 // Start starts a cluster with its links shaped, and returns once it is ready. The context bounds only this call.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	if options.Executable == "" {
+	if options.otherRelease = options.Executable != ""; !options.otherRelease {
 		var err error
 		if options.Executable, err = os.Executable(); err != nil {
 			return nil, err
@@ -163,7 +164,7 @@ func (c *Cluster) configure() error {
 				return err
 			}
 			n := c.addNode(name, api)
-			settings = append(settings, config.LocalNode{Address: address, API: api, Node: config.Node{
+			settings = append(settings, config.LocalNode{Address: address, API: api, Earlier: c.options.otherRelease, Node: config.Node{
 				Name: name, DataDir: n.disk.data(), RunDir: n.runDir,
 				FailoverAfter: config.Duration(c.options.FailoverAfter), TimeScale: c.options.TimeScale, LogLevel: c.options.LogLevel,
 				Memory: cmp.Or(s.Memory, ampleMemory), UplinkMbit: config.Mbit(s.Link.Mbit), SharedLayers: s.SharedLayers,

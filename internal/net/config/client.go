@@ -16,7 +16,7 @@ import (
 type Client struct {
 	API       []string   `toml:"api"`                 // hosts and ports of nodes; any of them can answer
 	Authority *pki.Trust `toml:"authority,multiline"` // its APIClientTLS checks the node that answers
-	Token     string     `toml:"token"`               // sent as "Authorization: Bearer TOKEN"
+	Token     string     `toml:"token"`               // a pki.Key, or a bearer token
 
 	// Via maps nodes' own addresses to those at which this client reaches them, as through forwarded ports.
 	Via map[string]string `toml:"via,omitempty"`

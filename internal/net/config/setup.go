@@ -22,6 +22,9 @@ type LocalNode struct {
 	Node
 	Address string // host and port for other nodes
 	API     string // host and port for clients
+
+	// Earlier means that it may run the release before, which takes only bearer tokens.
+	Earlier bool
 }
 
 // A Newcomer is a node that has its keys, and has yet to be given a cluster.
@@ -31,6 +34,7 @@ type Newcomer struct {
 	path     string
 	keysDir  string
 	keys     pki.Keys
+	earlier  bool
 }
 
 // Prepare makes the keys of a node whose settings will be at path, or finds those of an earlier try.
@@ -57,7 +61,7 @@ func (n LocalNode) Prepare(path string) (*Newcomer, error) {
 		return nil, err
 	}
 	contact.DatagramKey = keys.DatagramKey()
-	return &Newcomer{roster.Applicant{Contact: contact, TLSKey: keys.TLSKey()}, n.Node, path, keysDir, keys}, nil
+	return &Newcomer{roster.Applicant{Contact: contact, TLSKey: keys.TLSKey()}, n.Node, path, keysDir, keys, n.Earlier}, nil
 }
 
 // Install writes what a cluster has granted, and last the settings. The node can then be run.
@@ -83,7 +87,11 @@ func Found(signer *Newcomer, nodes ...*Newcomer) (Client, error) {
 		return Client{}, err
 	}
 	client := Client{Authority: authority.Trust()}
-	if client.Token, err = authority.Token(pki.Operator{Name: "admin", Role: pki.Admin, Expires: time.Now().Add(firstAdminLife)}); err != nil {
+	issue := authority.NewOperatorToken
+	if signer.earlier {
+		issue = authority.Token
+	}
+	if client.Token, err = issue(pki.Operator{Name: "admin", Role: pki.Admin, Expires: time.Now().Add(firstAdminLife)}); err != nil {
 		return Client{}, err
 	}
 	admin, err := client.Authority.VerifyToken(client.Token)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,12 +85,39 @@ func (id *Identity) Postdated() bool { return time.Until(id.Expires()) > NodeLif
 func (id *Identity) Trust() *Trust { return id.trust }
 
 // APIServerTLS returns the TLS settings for serving the API over HTTP/2 and HTTP/1.1.
-// Clients show a token, not a certificate. The authority's certificate is sent too, for [FetchTrust].
+// The authority's certificate is sent too, for [FetchTrust]. Only a node is asked for its own, since a browser would ask its user.
 func (id *Identity) APIServerTLS() *tls.Config {
-	return &tls.Config{
+	open := &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(id.chain(id.trust.cert.Raw)), nil },
 	}
+	mutual := open.Clone()
+	mutual.ClientAuth = tls.RequireAnyClientCert
+	mutual.VerifyConnection = func(state tls.ConnectionState) error { return id.trust.certified(state.PeerCertificates[0]) }
+	open.GetConfigForClient = func(hello *tls.ClientHelloInfo) (other *tls.Config, _ error) {
+		if slices.Contains(hello.SupportedProtos, passingProtocol) {
+			other = mutual
+		}
+		return other, nil
+	}
+	return open
+}
+
+// passingProtocol is offered beside HTTP/2, and never chosen.
+const passingProtocol = "driftdesk-node"
+
+// Introduce changes [Trust.APIClientTLS] for a node that passes calls on, so that [Caller] names it.
+func (id *Identity) Introduce(c *tls.Config) {
+	c.NextProtos = append(c.NextProtos, passingProtocol)
+	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(id.chain()), nil }
+}
+
+// Caller returns the node that has connected to [Identity.APIServerTLS], or nothing for any other client.
+func Caller(state *tls.ConnectionState) cluster.Node {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return ""
+	}
+	return Peer(*state)
 }
 
 // PeerTLS returns the TLS settings for either end of one connection between two nodes.

@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// A user's token is a random secret that nobody signs, so no key can forge one. It opens the
-// desktops whose records list its [TokenID]. After the prefix, in base32:
+// Nobody certifies a user's token, so no key can forge one. It opens the desktops whose records list its [TokenID].
+// It is a [Key], or else a bearer token, which after the prefix is in base32:
 //
 //	secret:26  expires:4
 const (
@@ -40,7 +40,10 @@ var letters = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding
 type TokenID [digestSize + expirySize]byte
 
 // NewUserToken makes a token that opens nothing until its ID has been recorded.
-func NewUserToken(expires time.Time) (string, TokenID) {
+func NewUserToken(expires time.Time) (string, TokenID) { return NewKey().UserToken(expires) }
+
+// NewBearerToken is NewUserToken for a cluster that still has nodes of protocol version 4.
+func NewBearerToken(expires time.Time) (string, TokenID) {
 	secret := make([]byte, secretSize)
 	_, _ = rand.Read(secret) // never fails
 	body := appendExpiry(secret, expires)
@@ -48,14 +51,19 @@ func NewUserToken(expires time.Time) (string, TokenID) {
 }
 
 // IsUserToken tells a user's token from an operator's, by its form alone.
-func IsUserToken(token string) bool { return strings.HasPrefix(token, userTokenPrefix) }
+func IsUserToken(token string) bool {
+	return strings.HasPrefix(token, userTokenPrefix) || strings.HasPrefix(token, userKeyPrefix)
+}
 
 // IdentifyUserToken returns the ID of a user's token. Anyone can make a token that has one.
 func IdentifyUserToken(token string) (TokenID, error) {
+	if key, err := ParseKey(token); err == nil && !key.id.IsOperator() {
+		return key.id, nil
+	}
 	text, ok := strings.CutPrefix(token, userTokenPrefix)
 	body := decodeExactly(text, secretSize+expirySize)
 	if !ok || body == nil || idOf(body).IsOperator() {
-		return TokenID{}, errors.New("the token is malformed: it may have been cut short when it was copied")
+		return TokenID{}, errMalformed
 	}
 	return idOf(body), nil
 }
@@ -71,10 +79,11 @@ func ParseTokenID(text string) (TokenID, error) {
 // IsOperator reports whether the token is an operator's, or for the zero ID, nobody's.
 func (id TokenID) IsOperator() bool { return [operatorZeros]byte(id[:]) == [operatorZeros]byte{} }
 
+// IsKey reports whether the token is a user's [Key].
+func (id TokenID) IsKey() bool { return string(id[digestSize-len(keyMark):digestSize]) == keyMark }
+
 // Expires returns the first instant at which the token is no good.
-func (id TokenID) Expires() time.Time {
-	return time.Unix(int64(binary.BigEndian.Uint32(id[digestSize:])), 0)
-}
+func (id TokenID) Expires() time.Time { return readExpiry(id[digestSize:]) }
 
 // Expired reports whether the token's time is up.
 func (id TokenID) Expired(now time.Time) bool { return !now.Before(id.Expires()) }
@@ -101,13 +110,15 @@ func appendExpiry(dst []byte, expires time.Time) []byte {
 	return binary.BigEndian.AppendUint32(dst, uint32(min(max(expires.Unix(), 0), math.MaxUint32)))
 }
 
+func readExpiry(p []byte) time.Time { return time.Unix(int64(binary.BigEndian.Uint32(p)), 0) }
+
 // decodeExactly returns nil unless text is the one encoding of some size bytes.
 func decodeExactly(text string, size int) []byte {
 	if len(text) != letters.EncodedLen(size) {
 		return nil
 	}
 	data, err := letters.DecodeString(text)
-	if err != nil || len(data) != size {
+	if err != nil || len(data) != size || letters.EncodeToString(data) != text {
 		return nil
 	}
 	return data

@@ -10,8 +10,8 @@ import (
 
 func TestAUserTokensIDTellsItsExpiryAndNotItsSecret(t *testing.T) {
 	expires := time.Unix(2_000_000_000, 0)
-	token, id := NewUserToken(expires)
-	other, otherID := NewUserToken(expires)
+	token, id := NewBearerToken(expires)
+	other, otherID := NewBearerToken(expires)
 	require.NotEqual(t, token, other)
 	require.NotEqual(t, id, otherID)
 	require.True(t, IsUserToken(token))
@@ -27,7 +27,7 @@ func TestAUserTokensIDTellsItsExpiryAndNotItsSecret(t *testing.T) {
 }
 
 func TestALongerLifeIsAnotherToken(t *testing.T) {
-	token, id := NewUserToken(time.Unix(2_000_000_000, 0))
+	token, id := NewBearerToken(time.Unix(2_000_000_000, 0))
 	body := decodeExactly(strings.TrimPrefix(token, userTokenPrefix), secretSize+expirySize)
 	longer, err := IdentifyUserToken(userTokenPrefix + letters.EncodeToString(appendExpiry(body[:secretSize], id.Expires().Add(time.Hour))))
 	require.NoError(t, err)
@@ -43,7 +43,7 @@ func TestAnOperatorsIDCannotBeNamed(t *testing.T) {
 }
 
 func FuzzUserToken(f *testing.F) {
-	token, id := NewUserToken(time.Now())
+	token, id := NewBearerToken(time.Now())
 	for _, seed := range []string{token, token[:20], token + "a", token[:20] + "\n" + token[21:], id.String(), strings.ToUpper(id.String()), ""} {
 		f.Add(seed)
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // facts encodes what an entry says. An entry is one of them, signed.
-var facts = wire.NewUnion(map[byte]any{1: joined{}, 2: founded{}, 3: removed{}, 4: heldKey{}, 5: issued{}, 6: revoked{}, 7: readdressed{}, 9: keyed{}})
+var facts = wire.NewUnion(map[byte]any{1: joined{}, 2: founded{}, 3: removed{}, 4: heldKey{}, 5: issued{}, 6: revoked{}, 7: readdressed{}, 9: keyed{}, 10: retired{}})
 
 // A fact changes a view. Facts are applied oldest first.
 type fact interface {
@@ -104,7 +104,9 @@ func (f heldKey) apply(v *View) { v.holders = append(v.holders, f.Node) }
 // issued lists an operator's token.
 type issued struct{ Credential }
 
-func (f issued) apply(v *View) { v.Credentials[f.ID] = f.Credential }
+func (f issued) apply(v *View) {
+	v.Credentials[f.ID], v.TakesKeys = f.Credential, v.TakesKeys || f.Signs
+}
 
 // revoked ends an operator's token.
 type revoked struct {

@@ -78,8 +78,10 @@ func found(site cluster.Site, nodes []cluster.Node, now Stamp) []fact {
 }
 
 func describe(o pki.Operator, now Stamp) Credential {
-	c := Credential{Stamp: now, ID: o.TokenID().Credential(), Operator: o.Name, Role: o.Role, Expires: o.Expires}
-	if o.Role == pki.Admin && o.Secret != "" {
+	c := Credential{Stamp: now, ID: o.TokenID().Credential(), Operator: o.Name, Role: o.Role, Expires: o.Expires, Signs: o.Signs()}
+	if o.Role == pki.Admin && o.Signs() {
+		c.Key = o.Holder[:]
+	} else if o.Role == pki.Admin && o.Secret != "" {
 		c.Key = o.Key().Public().(ed25519.PublicKey)
 	}
 	return c
@@ -222,7 +224,7 @@ func (s Signer) Expel(node cluster.Node, by string) error {
 	})
 }
 
-// Issue lists a token for an operator, whose Secret must be set, and returns it.
+// Issue lists a token for an operator, whose Holder or Secret must be set, and returns it.
 // It refuses if any of the operator's tokens has been revoked since the time that was seen.
 func (s Signer) Issue(o pki.Operator, by string, seen time.Time) (token string, c Credential, err error) {
 	if token, err = s.authority.Token(o); err != nil {

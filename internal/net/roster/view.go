@@ -29,6 +29,7 @@ type Credential struct {
 	Role     pki.Role
 	Expires  time.Time
 	Key      []byte `cbor:",omitempty"` // the public half of an admin's pki.Operator.Key, unless an earlier release issued it and it has not been used since
+	Signs    bool   `cbor:",omitempty"` // the token is a pki.Key, and Key is an admin's Holder
 }
 
 // A View is what a set of entries means. It is not changed once made.
@@ -38,6 +39,10 @@ type View struct {
 	Credentials map[pki.CredentialID]Credential
 	Revoked     map[pki.CredentialID]bool
 	revokedAt   map[pki.CredentialID]time.Time
+	retired     map[pki.CredentialID][]cluster.Site
+
+	// TakesKeys means that some credential is a pki.Key. None is issued while a node speaks protocol version 4.
+	TakesKeys bool
 
 	// Stale is closed once the book has a newer view.
 	Stale chan struct{}
@@ -60,8 +65,8 @@ func newView(entries map[entryID]entry) *View {
 	v := &View{
 		Members: map[cluster.Node]Member{}, Removals: map[cluster.Node]Stamp{},
 		Credentials: map[pki.CredentialID]Credential{}, Revoked: map[pki.CredentialID]bool{}, Stale: make(chan struct{}),
-		revokedAt: map[pki.CredentialID]time.Time{},
-		entries:   entries, digest: digest{Count: len(entries)}, founders: map[cluster.Site][]cluster.Node{},
+		revokedAt: map[pki.CredentialID]time.Time{}, retired: map[pki.CredentialID][]cluster.Site{},
+		entries: entries, digest: digest{Count: len(entries)}, founders: map[cluster.Site][]cluster.Node{},
 	}
 	var known []entry
 	for id, e := range entries {
@@ -134,13 +139,16 @@ func (v *View) CheckAdmin(id pki.TokenID) error {
 }
 
 func (v *View) membership() cluster.Membership {
-	m := cluster.Membership{Founders: v.founders}
+	m := cluster.Membership{Founders: v.founders, Admins: cluster.Admins{Retired: map[string][]cluster.Site{}}}
 	for node, member := range v.Members {
 		if v.Removed(node) {
 			m.Removed = append(m.Removed, member.Contact)
 		} else {
 			m.Contacts = append(m.Contacts, member.Contact)
 		}
+	}
+	for id, lost := range v.retired {
+		m.Admins.Retired[string(v.Credentials[id].Key)] = lost
 	}
 	for _, c := range v.Credentials {
 		if len(c.Key) == ed25519.PublicKeySize {

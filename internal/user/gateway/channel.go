@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/net/users/access"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -31,7 +32,9 @@ type gatewayChannel struct {
 	socket net.Conn
 	node   cluster.Node
 
-	liveness // guarded by Client.mu
+	// Client.mu guards the rest.
+	signer *access.Signer // nil for a bearer token
+	liveness
 }
 
 // carry sends a packet to the desktop. A bare acknowledgement gets no answer, so none is awaited.
@@ -39,7 +42,18 @@ func (l *gatewayChannel) carry(now clock.Time, packet []byte) {
 	if !session.OnlyAcknowledges(packet) {
 		l.ask(now)
 	}
+	l.renew()
 	l.send(access.Message{Verb: access.Carry, Body: packet})
+}
+
+// renew sends the next ticket, if one is due.
+func (l *gatewayChannel) renew() {
+	if l.signer == nil {
+		return
+	}
+	if ticket := l.signer.Next(time.Now()); ticket != nil {
+		l.send(access.Message{Verb: access.Login, Body: ticket})
+	}
 }
 
 func (l *gatewayChannel) send(m access.Message) {
@@ -124,7 +138,16 @@ func (l *gatewayChannel) shake(key []byte) error {
 }
 
 func (l *gatewayChannel) login(desktop, token string) error {
-	question := func() []byte { return l.Seal(access.Message{Verb: access.Login, Name: desktop, Body: []byte(token)}) }
+	shown := []byte(token)
+	if pki.IsKey(token) {
+		key, err := pki.ParseKey(token)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrRevoked, err)
+		}
+		l.signer = &access.Signer{Key: key, Desktop: desktop, Gateway: l.node, Channel: l.ID}
+		shown = l.signer.Next(time.Now())
+	}
+	question := func() []byte { return l.Seal(access.Message{Verb: access.Login, Name: desktop, Body: shown}) }
 	pending := false
 	hear := func(answer []byte) (bool, error) {
 		var m access.Message

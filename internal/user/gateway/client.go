@@ -198,11 +198,15 @@ func notify(signal chan<- struct{}) {
 // hear acts on a message that came by l, with the lock held.
 func (c *Client) hear(l *gatewayChannel, m access.Message) {
 	l.heardGateway()
-	if err := m.Err(); err != nil {
+	switch err := m.Err(); {
+	case err != nil:
 		c.stop(fmt.Errorf("%w: %w", ErrRevoked, err))
-	} else if m.Verb == access.Leaving {
+	case m.Verb == access.Challenge && l.signer != nil:
+		l.signer.Challenged(m.Body)
+		l.renew()
+	case m.Verb == access.Leaving:
 		c.expect(cluster.Node(m.Name))
-	} else if m.Verb == access.Carry {
+	case m.Verb == access.Carry:
 		if m.Name != "" { // the host's; the gateway's own advice has none
 			l.heardDesktop()
 		}

@@ -24,7 +24,7 @@ type Verb uint8
 
 // The verbs, with the name and the body of each.
 const (
-	Login   Verb = iota + 1 // a desktop, and a token; repeated until it is answered. On an open channel it is a ping
+	Login   Verb = iota + 1 // a desktop, and a pki.Ticket or a token; repeated until it is answered. On an open channel it is a ping, and may bring the next ticket
 	Pending                 // the gateway is there, and is waiting for other nodes
 	Granted
 	Carry  // from the gateway, the node that runs the desktop; a packet between the client and the desktop
@@ -35,6 +35,8 @@ const (
 	// The release before drops these two.
 	Leaving // from the gateway, the node that its desktop is about to move to
 	Await   // to that node, and a session: see Awaiting
+
+	Challenge // from the gateway; the nonce that the host wants in the next ticket
 )
 
 // AwaitedFor is how long a Leaving or an Await holds.
@@ -57,7 +59,7 @@ func (m Message) append(p []byte) []byte {
 
 func decodeMessage(p []byte) (Message, error) {
 	r := field.Reader{Rest: p}
-	m := Message{Verb: Verb(r.Number(uint64(Await))), Name: string(r.Text(MaxName))}
+	m := Message{Verb: Verb(r.Number(uint64(Challenge))), Name: string(r.Text(MaxName))}
 	m.Body = r.Rest
 	return m, r.Err
 }

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/net/pki"
+)
+
+const (
+	// keysSince is the protocol version from which nodes take signatures.
+	keysSince = 5
+
+	// askAgainAfter spares a long list of users a survey for each.
+	askAgainAfter = time.Minute
+)
+
+// An upgrade is what a Client with a bearer token has heard of its cluster's.
+type upgrade struct {
+	mu    sync.Mutex // held while it asks
+	done  bool
+	asked time.Time
+}
+
+// issuesKeys reports whether new tokens are to be keys, which no node of protocol version 4 takes.
+// A Client that has a key asks nobody, so a node that claims to be old gets no bearer token made.
+func (c *Client) issuesKeys(ctx context.Context) (bool, error) {
+	u := &c.upgrade
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.done = u.done || pki.IsKey(c.route.token); u.done || time.Since(u.asked) < askAgainAfter {
+		return u.done, nil
+	}
+	listed, err := c.ListCredentials(ctx, new(apiv1.ListCredentialsRequest))
+	if u.done = slices.ContainsFunc(listed.GetCredentials(), (*apiv1.Credential).GetSigns); u.done || err != nil {
+		return u.done, err
+	}
+	status, err := c.Status(ctx, new(apiv1.StatusRequest))
+	if err != nil {
+		return false, err
+	}
+	u.done = !slices.ContainsFunc(status.GetSites(), func(s *apiv1.Site) bool { return s.GetProtocol() < keysSince })
+	u.asked = time.Now()
+	return u.done, nil
+}

@@ -1,0 +1,18 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+)
+
+func TestNoKeyIsRetiredWhileASiteMayKnowOfAnotherLoss(t *testing.T) {
+	lost := []cluster.Site{"b"}
+	require.True(t, knowsOnly(&apiv1.Site{Leader: "a/1", Protocol: 5, LostSites: []string{"b"}}, lost))
+	for _, site := range []*apiv1.Site{nil, {Protocol: 5}, {Leader: "a/1", Protocol: 4}, {Leader: "a/1", Protocol: 5, LostSites: []string{"b", "c"}}} {
+		require.False(t, knowsOnly(site, lost), "%v", site)
+	}
+}
