@@ -2,8 +2,10 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -134,4 +136,27 @@ func TestAGuestsServerMayGoOnAnsweringAClientThatHasClosed(t *testing.T) {
 	}
 	require.NoError(t, server.Close())
 	require.NoError(t, <-spliced)
+}
+
+func TestAStopWaitsForTheInputOfAClientThatLeftAnAnswerUnread(t *testing.T) {
+	for network, address := range map[string]string{"unix": filepath.Join(t.TempDir(), "s"), "tcp": "127.0.0.1:0"} {
+		listener, err := net.Listen(network, address)
+		require.NoError(t, err)
+		client, err := net.Dial(network, listener.Addr().String())
+		require.NoError(t, err)
+		_, err = io.WriteString(client, "request")
+		require.NoError(t, err)
+		local, err := listener.Accept()
+		require.NoError(t, errors.Join(err, listener.Close()))
+		_, err = io.WriteString(local, "hello")
+		require.NoError(t, err)
+		_, err = client.Read(make([]byte, 1))
+		require.NoError(t, errors.Join(err, client.Close()))
+
+		end, release := newEnding(t.Context(), nil, 50*time.Millisecond)
+		end.begin()
+		inFlight, _ := net.Pipe()
+		require.ErrorIs(t, splice(end, arm(local), unacknowledged{closesAsASocket{inFlight}}, func() {}), errUndelivered, network)
+		release()
+	}
 }

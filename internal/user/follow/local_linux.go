@@ -54,9 +54,9 @@ func (c *armedUnix) Read(p []byte) (n int, err error) {
 		}
 		return !errors.Is(failure, unix.EAGAIN)
 	})
-	if err = cmp.Or(err, failure); err != nil {
+	if err = cmp.Or(err, failure); err != nil && !errors.Is(err, unix.ECONNRESET) { // which is a close with some of the answer unread
 		return 0, &net.OpError{Op: "read", Net: "unix", Err: err}
-	} else if n == 0 {
+	} else if n <= 0 {
 		return 0, io.EOF
 	}
 	return n, nil

@@ -122,7 +122,9 @@ func join(end ending, local armed, dial dialer, place turn) error {
 	} else if err != nil {
 		return err
 	}
-	if _, isPort := remote.(interface{ Reset() }); !isPort { // whose connections have no order, and of which one may be slow to open
+	if _, isPort := remote.(interface{ Reset() }); isPort { // whose connections have no order, and of which one may be slow to open
+		place.pass()
+	} else {
 		place.take(local)
 	}
 	return splice(end, local, remote, place.pass)

@@ -98,13 +98,20 @@ func deliver(ctx context.Context, remote net.Conn, local armed, queued func()) e
 	if err == nil {
 		closeWrite(remote)
 	}
-	if queued(); err != nil && !errors.Is(err, errDrained) {
+	switch queued(); {
+	case errors.Is(err, errDrained):
+		err = nil
+	case isLocal(err): // what came before a reset still counts, as with a direct connection
+		if port, isPort := remote.(interface{ Reset() }); isPort {
+			defer time.AfterFunc(lastWordsWithin, port.Reset).Stop()
+		}
+	case err != nil:
 		return err
 	}
 	if buffered, ok := remote.(interface{ Flush() error }); ok {
-		return buffered.Flush()
+		return cmp.Or(buffered.Flush(), err)
 	}
-	return nil
+	return err
 }
 
 // leaves waits for a local client that has ended its data to go altogether, and reports whether it does before it has its answer.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/net/hangup"
 	"github.com/driftdesk/driftdesk/internal/net/users/session"
 )
@@ -103,4 +104,16 @@ func sendAndClose(t *testing.T, listener net.Listener, size int) {
 	_, err = client.Write(make([]byte, size))
 	require.NoError(t, err)
 	require.NoError(t, client.Close())
+}
+
+func TestAPortsOpenConnectionKeepsNoTurn(t *testing.T) {
+	listener, _ := listenAndDial(t)
+	local, err := listener.Accept()
+	require.NoError(t, err)
+	end, release := newEnding(t.Context(), nil, time.Hour)
+	defer release()
+	remote, _ := net.Pipe()
+	place := turn{}.next()
+	go func() { _ = join(end, arm(local), dialing(guestPort{remote}), place) }()
+	require.Eventually(t, func() bool { return chans.Closed(place.passed) }, 20*time.Second, time.Millisecond)
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -38,8 +40,29 @@ type loopback struct {
 
 	ignored uint32 // SYNs, as of the last search for callers
 	waiting []caller
-	dialed  map[netip.AddrPort]bool // those whose outcome is yet to be taken
+	dialed  map[netip.AddrPort]*handshake // those whose outcome is yet to be taken
 	results chan outcome
+}
+
+// A handshake has a dial's socket, once there is one.
+type handshake struct {
+	socket atomic.Pointer[syscall.RawConn]
+}
+
+func (h *handshake) control(network, address string, socket syscall.RawConn) error {
+	h.socket.Store(&socket)
+	return sharePort(network, address, socket)
+}
+
+// answered reports whether the caller may have been connected, and so may be the one that calls next.
+func (h *handshake) answered() (answered bool) {
+	if socket := h.socket.Load(); socket != nil {
+		_ = (*socket).Control(func(fd uintptr) { // or the dial has failed
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			answered = err == nil && info.Segs_in > 0
+		})
+	}
+	return answered
 }
 
 type outcome struct {
@@ -62,7 +85,7 @@ func listenOnLoopback(ctx context.Context, address string, refused func(error)) 
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	return &loopback{Listener: listener, raw: raw, refused: refused, dialed: map[netip.AddrPort]bool{}, results: make(chan outcome)}, nil
+	return &loopback{Listener: listener, raw: raw, refused: refused, dialed: map[netip.AddrPort]*handshake{}, results: make(chan outcome)}, nil
 }
 
 func setHighest(option4, option6 int) func(string, string, syscall.RawConn) error {
@@ -134,7 +157,7 @@ func (l *loopback) awaitOutcome() (outcome, error) {
 		} else if err != nil {
 			return outcome{}, err
 		}
-		if len(l.waiting) > 0 {
+		if len(l.waiting) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(l.dialed)), (*handshake).answered) {
 			l.dial(l.waiting[0])
 			l.waiting = l.waiting[1:]
 		}
@@ -147,12 +170,13 @@ func (l *loopback) awaitOutcome() (outcome, error) {
 }
 
 func (l *loopback) dial(c caller) {
-	if l.dialed[c.address] {
+	if l.dialed[c.address] != nil {
 		return
 	}
-	l.dialed[c.address] = true
+	h := new(handshake)
+	l.dialed[c.address] = h
 	go func() {
-		dialer := net.Dialer{LocalAddr: l.Addr(), Control: sharePort, Timeout: answerWithin}
+		dialer := net.Dialer{LocalAddr: l.Addr(), Control: h.control, Timeout: answerWithin}
 		conn, err := dialer.Dial("tcp", c.address.String())
 		l.results <- outcome{c, conn, err}
 	}()
@@ -169,7 +193,7 @@ func (l *loopback) findCallers() error {
 	if l.waiting, err = callersOf(l.Addr().(*net.TCPAddr).AddrPort()); err != nil {
 		return fmt.Errorf("ask the kernel who is connecting: %w", err)
 	}
-	l.waiting = slices.DeleteFunc(l.waiting, func(c caller) bool { return l.dialed[c.address] })
+	l.waiting = slices.DeleteFunc(l.waiting, func(c caller) bool { return l.dialed[c.address] != nil })
 	l.ignored = ignored
 	return nil
 }

@@ -3,6 +3,7 @@ package local
 import (
 	"io"
 	"net"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -83,4 +84,22 @@ func TestACallerThatHasGoneInSilenceHoldsUpNoOther(t *testing.T) {
 	require.NoError(t, listener.Close())
 	_, err := listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther(t *testing.T) {
+	const callers = 1000
+	listener, err := Listen(t.Context(), "127.0.0.1:0", func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer listener.Close()
+	var saying errgroup.Group
+	saying.Go(func() (err error) {
+		for i := 0; i < callers && err == nil; i++ {
+			err = say(listener.Addr(), strconv.Itoa(i))
+		}
+		return err
+	})
+	for i := range callers {
+		require.Equal(t, strconv.Itoa(i), hear(t, listener))
+	}
+	require.NoError(t, saying.Wait())
 }

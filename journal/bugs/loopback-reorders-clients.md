@@ -1,0 +1,13 @@
+# A loopback port swapped clients that followed each other
+
+**Found by** a tester of the clients.
+
+**How it showed.** Each client wrote and closed before the next connected. Of 3,000 keys, 47 ended with the earlier value.
+
+**Cause.** Each handshake has its own goroutine. A client could close and call again before the first had reported.
+
+**Fix.** No new caller is answered while an earlier one has been, and is yet to be accepted.
+
+**Cost.** None. A caller that has gone in silence still holds up nobody.
+
+**Test.** `TestALoopbackPortKeepsTheOrderOfCallersThatFollowEachOther`, which failed three times in five without the fix.
