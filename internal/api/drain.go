@@ -100,13 +100,14 @@ func (s *server) EndDrain(ctx context.Context, q *apiv1.EndDrainRequest) (*apiv1
 
 func (s *server) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*apiv1.ListDrainsResponse, error) {
 	if q.GetThisNode() {
-		err := s.catchUp(ctx)
+		err, verifying := s.catchUp(ctx), false
 		s.Site.Read(func(state *ledger.State) {
+			verifying = s.Site.Agent.Vouching()
 			if state.Removing(s.self) && !s.Site.Agent.Copies().AsideIsKnown() {
 				err = errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.self)
 			}
 		})
-		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding())}, err
+		return &apiv1.ListDrainsResponse{UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
 	}
 	sites, err := s.chooseSites(q.GetSite())
 	if err != nil {
@@ -146,7 +147,7 @@ func (s *server) drains(ctx context.Context) (drains []*apiv1.Drain, err error) 
 				found.Add(obstacle, step.Name)
 			}
 		}
-		err = cmp.Or(err, s.countFlows(ctx, drains[i]))
+		err = cmp.Or(err, s.askDrained(ctx, drains[i]))
 		drains[i].Obstacles = append(found.Sentences(), drains[i].GetObstacles()...)
 		if node := cluster.Node(drains[i].GetTarget()); drains[i].GetDone() && slices.Contains(up, node) {
 			s.awaitCopies(ctx, node, drains[i])
@@ -167,7 +168,7 @@ func (s *server) awaitCopies(ctx context.Context, node cluster.Node, drain *apiv
 	defer cancel()
 	answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	drain.Standbys = answer.GetUnsafeCopies()
-	drain.Done = err == nil && drain.GetStandbys() == 0
+	drain.Done = err == nil && drain.GetStandbys() == 0 && !answer.GetVerifying()
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		drain.Obstacles = append(drain.Obstacles, client.Message(err))
 	} else if !drain.GetDone() {

@@ -11264,7 +11264,7 @@ type ListDrainsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// Answer only with unsafe_copies.
+	// Answer only for the node that takes the call, and with no drains.
 	ThisNode      bool `protobuf:"varint,2,opt,name=this_node,json=thisNode,proto3" json:"this_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -11321,7 +11321,9 @@ type ListDrainsResponse struct {
 	// How many copies of desktops' memory the site might lose if the node that takes the call stopped now.
 	UnsafeCopies uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
 	// How many of guests' outward flows that node holds.
-	Flows         uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
+	Flows uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
+	// It has yet to verify the memory of a move that left it.
+	Verifying     bool `protobuf:"varint,281,opt,name=verifying,proto3" json:"verifying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11382,6 +11384,13 @@ func (x *ListDrainsResponse) GetFlows() uint32 {
 		return x.Flows
 	}
 	return 0
+}
+
+func (x *ListDrainsResponse) GetVerifying() bool {
+	if x != nil {
+		return x.Verifying
+	}
+	return false
 }
 
 type PauseMovesRequest struct {
@@ -15249,12 +15258,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x10EndDrainResponse\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xaa\x01\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xc9\x01\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
 	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12\x15\n" +
-	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\"}\n" +
+	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\x12\x1d\n" +
+	"\tverifying\x18\x99\x02 \x01(\bR\tverifying\"}\n" +
 	"\x11PauseMovesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x16\n" +

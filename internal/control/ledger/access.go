@@ -162,7 +162,7 @@ func (t *txn) changeUser(d *Desktop, user string) {
 	if d.Access = (Access{User: user, Pin: d.Pin}); t.Version >= Version5 {
 		d.Predecessor = was
 	}
-	d.endUsersMove(t.now, "the desktop was taken from its user")
+	d.cancelMoves(t.now, "the desktop was taken from its user", func(m *Move) bool { return m.ByUser })
 }
 
 func (t *txn) listAll(d *Desktop, tokens []Token) {

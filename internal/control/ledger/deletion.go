@@ -97,9 +97,7 @@ func (c Trash) apply(t *txn) error {
 		}
 		d.Stopped, d.PoweredOff, d.Crowded, d.Outage, d.Tokens, d.Hints = true, false, false, Stall{}, nil, nil
 		d.Unasked = nil
-		if m := d.Pending(); m != nil && m.Drain == 0 {
-			d.end(t.now, Cancelled, reasonDeleted)
-		}
+		d.cancelMoves(t.now, reasonDeleted, func(m *Move) bool { return m.Drain == 0 })
 		t.recall(d, d.Standbys) // which stay listed, so that whichever site ends the desktop asks them all
 		d.Purged = d.Epoch
 		t.noteTrashed(d)

@@ -240,7 +240,7 @@ func (c lateMove) apply(t *txn) error {
 		if t.Version >= Version4 { // the other may have been given first, while this one's dialog was open
 			m.Reason = "another order reached the desktop first, which this one had not seen"
 		}
-		d.Moves = slices.Insert(d.Moves, max(len(d.Moves)-1, 0), m)
+		d.recordLate(m)
 		t.noteEnd(d, &m, t.actor)
 		return t.forgetMoves(d)
 	})

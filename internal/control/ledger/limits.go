@@ -61,18 +61,10 @@ func (c SetPin) apply(t *txn) error {
 	return t.editInUse(c.Name, func(d *Desktop) error {
 		if d.Pin = nil; c.Pinned {
 			d.Pin, d.Hints = &Pin{By: c.By, Reason: c.Reason, Since: t.now}, nil
-			if m := d.Pending(); m != nil && (m.ByUser || m.Following) {
-				d.end(t.now, Cancelled, "the desktop "+ErrPinned.Error())
-			}
+			d.cancelMoves(t.now, "the desktop "+ErrPinned.Error(), func(m *Move) bool { return m.ByUser || m.Following })
 		}
 		return nil
 	})
-}
-
-func (h *History) endUsersMove(now time.Time, reason string) {
-	if m := h.Pending(); m != nil && m.ByUser {
-		h.end(now, Cancelled, reason)
-	}
 }
 
 // A Request is a command that a desktop's user may give too.
@@ -88,8 +80,10 @@ func (d *Desktop) Refuses(r Request, now time.Time) error { return r.charge(d.cl
 
 func (c RequestMove) charge(d *Desktop, now time.Time) error {
 	// A drain gives way to a user who takes the desktop out of the site.
-	if m := d.Pending(); !c.Token.IsOperator() && m != nil && !m.ByUser && (m.Drain == 0 || c.To == d.Site) {
-		return fmt.Errorf("desktop %s %w", d.Name, ErrOperatorMove)
+	for _, m := range []*Move{d.deferred(), d.Pending()} {
+		if !c.Token.IsOperator() && m != nil && !m.ByUser && (m.Drain == 0 || c.To == d.Site) {
+			return fmt.Errorf("desktop %s %w", d.Name, ErrOperatorMove)
+		}
 	}
 	return d.charge(c.Token, &d.MoveAllowance, "moves", now)
 }

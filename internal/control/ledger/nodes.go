@@ -92,7 +92,7 @@ func (t *txn) join(b batch) {
 	t.relieve(t.by.Node)
 	t.touch(t.by.Node, func(d *Desktop) {
 		if old.Incarnation != t.by.Incarnation {
-			d.revokeRoughly(t.by.Node, since, slack, "its node restarted")
+			t.revokeRoughly(d, t.by.Node, since, slack, "its node restarted")
 		}
 	})
 }
@@ -106,8 +106,8 @@ func (t *txn) touch(node cluster.Node, change func(*Desktop)) {
 }
 
 // revoke ends the node's leases for the desktop (L2).
-func (d *Desktop) revoke(node cluster.Node, since time.Time, cause string) {
-	d.revokeRoughly(node, since, 0, cause)
+func (s *State) revoke(d *Desktop, node cluster.Node, since time.Time, cause string) {
+	s.revokeRoughly(d, node, since, 0, cause)
 }
 
 // DatedWithin is how often, at least, a node writes the date to its disk. After a power cut, that is all that tells when it stopped.
@@ -121,7 +121,7 @@ func (s *State) slack() time.Duration {
 	return DatedWithin
 }
 
-func (d *Desktop) revokeRoughly(node cluster.Node, since time.Time, slack time.Duration, cause string) {
+func (s *State) revokeRoughly(d *Desktop, node cluster.Node, since time.Time, slack time.Duration, cause string) {
 	arriving := d.Attempt.Inbound() && d.Attempt.To == node && !d.Attempt.Revoked
 	if arriving {
 		d.Attempt.Revoked = true
@@ -130,7 +130,7 @@ func (d *Desktop) revokeRoughly(node cluster.Node, since time.Time, slack time.D
 	if hosting {
 		d.Revoked, d.Shunned = true, nil
 	}
-	if arriving || hosting {
+	if arriving || hosting && (!d.Outage.Rebooted || s.Version < Version5) { // a reboot counts from its first fault
 		d.Outage = Stall{Ended: since, Cause: fmt.Sprintf("%s (%s)", cause, node), Rebooted: true, Slack: slack}
 	}
 }
@@ -181,7 +181,7 @@ func (t *txn) setHealth(node cluster.Node, health Health, since time.Time) {
 	}
 	t.touch(node, func(d *Desktop) {
 		if health >= Gone {
-			d.revokeRoughly(node, since, n.Slack, "its node fell silent")
+			t.revokeRoughly(d, node, since, n.Slack, "its node fell silent")
 		}
 	})
 }

@@ -43,7 +43,7 @@ type Unlist struct{ Name string }
 func (c Unlist) apply(t *txn) error {
 	return t.edit(c.Name, func(d *Desktop) error {
 		d.Unlistings++
-		d.revoke(t.by.Node, t.now, "its node's copy of the disk was damaged")
+		t.revoke(d, t.by.Node, t.now, "its node's copy of the disk was damaged")
 		unlist := func(members []cluster.Member) {
 			if i := slices.Index(members, t.by); i >= 0 {
 				members[i].Incarnation = 0
@@ -114,10 +114,10 @@ type Resign struct {
 func (c Resign) apply(t *txn) error {
 	return t.editHosted(c.Name, c.Epoch, func(d *Desktop) error {
 		if c.Isolated {
-			d.revoke(t.by.Node, t.now.Add(-c.For), "its node could reach no other's disk")
+			t.revoke(d, t.by.Node, t.now.Add(-c.For), "its node could reach no other's disk")
 			d.Shunned = []cluster.Node{t.by.Node}
 		} else {
-			d.revoke(t.by.Node, t.now.Add(-c.For), "its node could not write its disk")
+			t.revoke(d, t.by.Node, t.now.Add(-c.For), "its node could not write its disk")
 		}
 		return nil
 	})

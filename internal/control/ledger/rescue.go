@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -63,6 +64,25 @@ func (d *Desktop) deferred() *Move {
 	return nil
 }
 
+// cancelMoves ends the deferred move and the pending one, where they match.
+func (d *Desktop) cancelMoves(now time.Time, reason string, match func(*Move) bool) {
+	if m := d.deferred(); m != nil && match(m) {
+		m.Outcome, m.Reason = Cancelled, reason
+	}
+	if m := d.Pending(); m != nil && match(m) {
+		d.end(now, Cancelled, reason)
+	}
+}
+
+// recordLate puts a move that never began before those that still count.
+func (d *Desktop) recordLate(m Move) {
+	last := max(len(d.Moves)-1, 0)
+	if d.deferred() != nil {
+		last--
+	}
+	d.Moves = slices.Insert(d.Moves, last, m)
+}
+
 // MeantBy returns the ID under which a move can be cancelled, given its first, or none for the latest that anybody asked for.
 func (d *Desktop) MeantBy(id string) string {
 	if m := d.deferred(); m != nil && id == "" {
@@ -85,10 +105,6 @@ func (t *txn) resumeMove(d *Desktop) {
 	switch {
 	case rescue.Outcome == Pending || t.rescuing(d):
 		return
-	case d.Deletion != nil:
-		defer d.end(t.now, Cancelled, reasonDeleted)
-	case d.Pin != nil && (m.ByUser || m.Following):
-		defer d.end(t.now, Cancelled, "the desktop "+ErrPinned.Error())
 	case t.LostSites[m.To]:
 		defer d.end(t.now, Failed, t.errIfLost(m.To).Error())
 	}

@@ -2,7 +2,9 @@ package site
 
 import (
 	"slices"
+	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/outbox"
@@ -13,6 +15,9 @@ import (
 
 // keptMatches is some days of a busy node's moves.
 const keptMatches = 4096
+
+// firstAskedWithin is how soon after a cutover its destination asks.
+const firstAskedWithin = 500 * time.Millisecond
 
 type (
 	// AskMatch goes to any node of the source's site, which passes it on. It has no answer while an audit may yet give one.
@@ -30,25 +35,43 @@ type (
 
 type matches struct {
 	node     *port.Node
-	found    []ledger.Match // by this daemon, oldest first
-	auditing map[string]int // by desktop
+	found    []ledger.Match  // by this daemon, oldest first
+	auditing map[string]int  // by desktop
+	owed     map[string]bool // those of them that have come to no report yet
+
+	wantedUntil clock.Time // by when any site that still lacks an answer will have asked
 }
 
 // Auditing says that a move of the desktop may come to ReportMatch or ReportMismatch, until done is called.
 func (a *Agent) Auditing(name string) (done func()) {
-	auditing := a.matches.auditing
-	auditing[name]++
+	m := a.matches
+	m.auditing[name]++
+	m.owed[name] = true
 	return func() {
-		if auditing[name]--; auditing[name] == 0 {
-			delete(auditing, name)
+		if m.auditing[name]--; m.auditing[name] == 0 {
+			delete(m.auditing, name)
+			delete(m.owed, name)
 		}
 	}
+}
+
+// Vouching reports whether a move that has left this node might stay unverified if the node stopped now.
+// No site says that it has recorded an answer, but each asks until it has.
+func (a *Agent) Vouching() bool {
+	m, now := a.matches, a.now()
+	return len(m.owed)+len(a.mismatches.unrecorded) > 0 || now < m.wantedUntil
 }
 
 // ReportMatch has this node vouch for the memory of a move that has left it.
 func (a *Agent) ReportMatch(c ledger.Match) {
 	m := a.matches
 	m.found = append(m.found[max(len(m.found)+1-keptMatches, 0):], c)
+	delete(m.owed, c.Name)
+	m.expectQuestion(firstAskedWithin)
+}
+
+func (m *matches) expectQuestion(within time.Duration) {
+	m.wantedUntil = max(m.wantedUntil, m.node.Now().Add(within))
 }
 
 func (m *matches) letters(name string) (letters []outbox.Letter) {
@@ -74,6 +97,8 @@ func (m *matches) receive(msg any, stragglers int) {
 			m.node.Send(msg.From, Matched{Match: msg.Match})
 		case m.auditing[msg.Name] == 0 && stragglers == 0:
 			m.node.Send(msg.From, Matched{Match: msg.Match, Unknown: true})
+		default:
+			m.expectQuestion(2*port.RepeatAtMost + firstAskedWithin) // since one may be lost
 		}
 	case Matched:
 		if msg.Unknown {

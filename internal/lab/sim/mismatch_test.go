@@ -116,3 +116,19 @@ func TestAMoveIsUnverifiedUntilItsSourceHasAMatchWhereverTheDesktopGoes(t *testi
 		require.Empty(s, s.record("c/1").UnverifiedMoves(), "its memory is new")
 	})
 }
+
+func TestASourceIsNeededUntilItsMatchIsOnRecord(t *testing.T) {
+	play(t, func(s stage) {
+		d := s.node("a/1").daemon
+		d.post(func() { d.agent.Auditing(s.d.name) }) // which a hung disk can keep from ending
+		s.unchecked = true
+		asks := lose[site.AskMatch](s) // or the world would not come to rest
+		move := s.missWrite()
+		asks.stop()
+		s.run(2 * soon)
+		require.True(s, d.agent.Vouching())
+		d.post(func() { d.agent.ReportMatch(ledger.Match{Name: move.Name, ID: move.ID, Epoch: move.Epoch}) })
+		s.until("it may stop", 2*soon, func() bool { return !d.agent.Vouching() })
+		require.True(s, s.record("b/1").Move(move.MoveID).Verified)
+	})
+}

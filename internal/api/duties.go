@@ -22,13 +22,12 @@ func (s *server) heldElsewhere(desktop string) (flows []*apiv1.HeldFlow) {
 	return flows
 }
 
-// countFlows says how many of guests' flows the drained nodes hold. Holders outlive their daemon, so a node counts until it is gone.
-func (s *server) countFlows(ctx context.Context, drain *apiv1.Drain) error {
+// askDrained learns what the drained nodes still do for desktops that have left. Holders outlive their daemon, so a node counts until it is gone.
+func (s *server) askDrained(ctx context.Context, drain *apiv1.Drain) error {
 	var nodes []cluster.Node
 	err := s.read(func(state *ledger.State) { nodes = mayHoldFlows(state, drain.GetTarget()) })
-	weighFlows(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (uint32, error) {
-		answer, err := atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
-		return answer.GetFlows(), err
+	weighDuties(ctx, drain, nodes, func(ctx context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
+		return atNode(ctx, s, node, peer.ListDrains, &apiv1.ListDrainsRequest{ThisNode: true})
 	})
 	return err
 }
@@ -42,9 +41,12 @@ func mayHoldFlows(state *ledger.State, target string) (nodes []cluster.Node) {
 	return nodes
 }
 
-func weighFlows(ctx context.Context, drain *apiv1.Drain, nodes []cluster.Node, ask func(context.Context, cluster.Node) (uint32, error)) {
+func weighDuties(ctx context.Context, drain *apiv1.Drain, nodes []cluster.Node, ask func(context.Context, cluster.Node) (*apiv1.ListDrainsResponse, error)) {
 	for i, r := range gather(ctx, nodes, hedgeAfter/2, ask) {
-		if drain.Flows += r.value; r.err != nil {
+		if drain.GetDone() && r.value.GetVerifying() {
+			drain.Done, drain.Obstacles = false, append(drain.Obstacles, fmt.Sprintf("%s is verifying the memory of desktops that have left it", nodes[i]))
+		}
+		if drain.Flows += r.value.GetFlows(); r.err != nil {
 			drain.FlowsUnknown = true
 			drain.Cautions = append(drain.Cautions, fmt.Sprintf("%s has not said how many of guests' outward flows would end with it", nodes[i]))
 		}

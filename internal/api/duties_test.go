@@ -18,11 +18,11 @@ func TestADrainCountsItsFlowsOrSaysThatItCannot(t *testing.T) {
 	}}
 	weigh := func(target string) *apiv1.Drain {
 		drain := &apiv1.Drain{Target: target}
-		weighFlows(t.Context(), drain, mayHoldFlows(state, target), func(_ context.Context, node cluster.Node) (uint32, error) {
+		weighDuties(t.Context(), drain, mayHoldFlows(state, target), func(_ context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
 			if flows, answers := map[cluster.Node]uint32{"a/1": 2, "a/2": 5}[node]; answers {
-				return flows, nil
+				return &apiv1.ListDrainsResponse{Flows: flows}, nil
 			}
-			return 0, errors.New("no daemon")
+			return nil, errors.New("no daemon")
 		})
 		return drain
 	}
@@ -42,4 +42,13 @@ func TestADrainCountsItsFlowsOrSaysThatItCannot(t *testing.T) {
 		require.Equal(t, want.unknown, drain.GetFlowsUnknown(), target)
 		require.Regexp(t, want.says, drain.GetCautions(), target)
 	}
+}
+
+func TestADrainIsNotDoneWhileAMoveIsBeingVerified(t *testing.T) {
+	drain := &apiv1.Drain{Target: "a", Done: true}
+	weighDuties(t.Context(), drain, []cluster.Node{"a/1", "a/2"}, func(_ context.Context, node cluster.Node) (*apiv1.ListDrainsResponse, error) {
+		return &apiv1.ListDrainsResponse{Verifying: node == "a/2"}, nil
+	})
+	require.False(t, drain.GetDone())
+	require.Regexp(t, `a/2 is verifying`, drain.GetObstacles())
 }
